@@ -1,6 +1,6 @@
 # A leader that loses its followers drops the `acks=0` batches in flight
 
-**Status:** fixed, except for a forwarded batch whose leader never responds. That is dropped, with a warning and the end of the producer's connection.
+**Status:** fixed. A forwarded batch whose leader never responds has [its own entry](acks0-forwarded-batch-dropped.md).
 
 **Found by:** the second model-run check of the memory fixes, as [445 missing records](recheck-large-acks0-restart-loses-records.md) under overload.
 
@@ -18,5 +18,3 @@ cause of the 445 records is inferred from their logs.
 **Cost:** One shard read per 200 ms for each such range until its seal. Both messages of `FORWARD_APPEND` have one more field.
 
 **Test:** `KafkaForwardingTest.storesUncommittedBatchesWithoutAcknowledgementsOnce` failed without the fix. The run with paused brokers lost and repeated nothing, twice.
-`endsConnectionIfForwardedBatchWithoutAcknowledgementsGetsNoResponse` covers the disconnect in the remaining case.
-`storesForwardedBatchWithoutAcknowledgementsIfLeaderNeverResponds` shows its loss, and is expected to fail.

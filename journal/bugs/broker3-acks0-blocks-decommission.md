@@ -14,8 +14,8 @@ does not count, so a backlog in the socket buffers is read first. The removal st
 
 **Failed attempts:** A plain timeout was rejected, because it would discard a backlog during a stall.
 
-**Cost:** Such a decommission takes 40 s, and more under backpressure. The producer loses what it writes between the close and its first write error.
-Only a write error makes it leave, so no broker can avoid that.
+**Cost:** Such a decommission takes 40 s, and more under backpressure. The producer loses what it writes between the close and the arrival of
+[the reset](acks0-write-after-exit-lost.md). Only a write error makes it leave, so no broker can avoid that.
 
 **Test:** `KafkaForwardingTest.completesDecommissionWhileProducerIgnoresEndOfStream` failed without the fix. The original reproduction passes.
 `KafkaForwardingTest.storesLastBatchOfProducerThatIgnoresEndOfStream` shows the loss at the close, and is expected to fail: only a failed write tells such a producer of it.

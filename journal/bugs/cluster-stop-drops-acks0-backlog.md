@@ -10,14 +10,17 @@
 
 **Fix:** From SIGTERM until its drain ends, a broker reports `producer_drain_pending` in its status. After its own drain, `PeerDrainBarrier` polls the live brokers
 that are not active, and the broker keeps serving until none reports it, at most until 50 s after SIGTERM. Earlier releases neither report the field nor wait.
+If a shard or the cluster's segments have a quorum only with brokers that are not active, the barrier also polls the active ones. They report requests that are delayed, and
+drain the connections that a write quota delays.
 
-**Failed attempts:** None. The first test also failed for a single stop, because the simulated client discards its unsent frames at the end of the stream.
+**Failed attempts:** The first fix polled no active broker. With the leader's stop 5 s late, two real runs lost about 29,000 records. Polling them at every stop was rejected,
+because one saturating producer would add 50 s to each stop of a rolling restart.
 
 **Cost:** Brokers whose stops overlap exit with the slowest of them, whether or not they share data. Each sends a status request to each of the others.
 Without a backlog, a simulated stop of nine brokers takes 2.75 s instead of 2.71 s.
 
-**Limit:** A broker cannot wait for one whose stop gossip has not yet reported when it exits. With the leader's stop 5 s late, two real runs lost about 29,000 records.
-`storesBacklogWithoutAcknowledgementsIfOtherBrokersStopFirst` is expected to fail.
+**Limit:** A backlog that takes more than 50 s to store is still cut off.
 
 **Test:** `KafkaForwardingTest.storesBacklogWithoutAcknowledgementsIfAllBrokersStop` stored 385 to 1,114 of 4,001 records without the fix.
 The original reproduction now loses nothing, and stops in 8 to 10 s.
+`storesBacklogWithoutAcknowledgementsIfOtherBrokersStopFirst` stored 1,434 without the polls of active brokers. The real run with the late stop now loses none of 60,000 records.

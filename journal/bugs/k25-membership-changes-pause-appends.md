@@ -1,6 +1,6 @@
 # K25: adding or removing brokers pauses appends
 
-**Status:** open.
+**Status:** fixed for the route to a vanished host. The other pauses are open.
 
 **Found by:** the project's own journal and test runs.
 
@@ -10,12 +10,12 @@ decommission under overload took 8 minutes. kafka-python 2.0 with its defaults f
 **Cause:** Idle producers are not told of a move, so they wait for the old leader's timeout. The Java client reloads all its metadata at each redirect, and a
 new broker loads classes at its first range. kafka-python 2.0 does not retry by default. See [move-cost.md](../move-cost.md).
 
-**Fix:** None yet. To a native producer, the host that is switched off looks like any silent leader. A lookup after 100 ms without a reply was considered and not built: distant
-clients, and all clients of an overloaded broker, would add lookups. The broker could instead close its clients' connections before its decommission is reported as complete.
+**Fix:** Once its removal has started, a broker closes the connections of its native producers. Their next appends go to a follower, which redirects them.
+A producer whose connection had already ended, after two idle minutes, still waits 600 ms for a host that is gone.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** A lookup after 100 ms without a reply was rejected: distant clients, and all clients of an overloaded broker, would add lookups. The Java producer's pause was not attempted.
 
 **Cost:** None.
 
-**Test:** `VanishedLeaderRouteTest.appendsWithoutPauseAfterDecommission` is marked as expected to fail. It shows the 600 ms, against the target of 250 ms. The
+**Test:** `VanishedLeaderRouteTest.appendsWithoutPauseAfterDecommission` took 608 ms without the fix, against a limit of 250 ms. The
 other parts have no such test: they need real clients or CPU time, which the simulator lacks.

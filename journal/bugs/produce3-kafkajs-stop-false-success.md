@@ -1,6 +1,6 @@
 # A graceful stop makes KafkaJS lose an acknowledged record
 
-**Status:** fixed. The client's defect remains for an idempotent send to several brokers.
+**Status:** fixed. An idempotent send to several brokers has [its own entry](kafkajs-planned-disconnect-loses-records.md).
 
 **Found by:** The model-run check of the produce fixes. Release 0.2 does not have the bug.
 
@@ -20,7 +20,6 @@ A reset instead of the end of the stream, and a non-retriable error before it, w
 Metadata that keeps naming the departed node id, at another broker's address, was not tried; KafkaJS shares one object among all ids at its seed's address.
 
 **Cost:** Non-idempotent KafkaJS, and kafka-python or aiokafka with their own client id, can store a batch twice at a stop. A stop can wait for a request's retries.
-An idempotent send to several brokers can still omit the refused batch from its retry, as on release 0.2: 3 records in one of two runs of two decommissions.
 
 **Test:** In `KafkaDisconnectTest`, every test failed without the fix, except the KafkaJS case without a producer id. `storesIdempotentBatchThatKafkaJsOmitsFromRetry`
 is expected to fail. The original reproduction passes.

@@ -23,6 +23,7 @@ import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.FailedSends;
+import io.seglog.kafka.produce.ForwardOrderGuard;
 import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.produce.ProducerDrain;
@@ -73,6 +74,7 @@ final class KafkaAdapter {
       MemoryBudget smallProduceMemory,
       UpgradeWindow upgradeWindow,
       SequenceReuseGuard reuseGuard,
+      ForwardOrderGuard orderGuard,
       PauseDetector pauseDetector,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.pauseDetector = pauseDetector;
@@ -88,7 +90,7 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    appenders = new LoopAppenders(context, upgradeWindow, reuseGuard);
+    appenders = new LoopAppenders(context, upgradeWindow, reuseGuard, orderGuard);
     var produceHandler =
         new ProduceHandler(context, directory, redirectedBatches, failedSends, appendersByLoop);
     produceHandler.registerApis(registry);

@@ -11,6 +11,7 @@ import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.kafka.produce.FailedSends;
+import io.seglog.kafka.produce.ForwardOrderGuard;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.kafka.produce.SequenceReuseGuard;
@@ -55,6 +56,9 @@ public final class KafkaListener {
   /** Element i is confined to data loop i. Forwarded batches need it without an adapter. */
   private final @Nullable SequenceReuseGuard[] reuseGuards;
 
+  /** Element i is confined to data loop i. Forwarded batches need it without an adapter. */
+  private final @Nullable ForwardOrderGuard[] orderGuards;
+
   /** Element i is confined to data loop i. A pause may precede the creation of its adapter. */
   private final @Nullable PauseDetector[] pauseDetectors;
 
@@ -69,6 +73,7 @@ public final class KafkaListener {
     adapters = new KafkaAdapter[broker.dataLoops().size()];
     upgradeWindows = new UpgradeWindow[adapters.length];
     reuseGuards = new SequenceReuseGuard[adapters.length];
+    orderGuards = new ForwardOrderGuard[adapters.length];
     pauseDetectors = new PauseDetector[adapters.length];
     for (RangeServices loop : broker.dataLoops()) {
       loop.getEventLoop()
@@ -78,7 +83,9 @@ public final class KafkaListener {
                 new PauseDetector(loop.context().environment());
             var reuseGuard = new SequenceReuseGuard(loop);
             reuseGuards[loop.context().loopIndex()] = reuseGuard;
-            AppendForwarder.registerReceiver(loop, reuseGuard);
+            var orderGuard = new ForwardOrderGuard(loop.context().environment());
+            orderGuards[loop.context().loopIndex()] = orderGuard;
+            AppendForwarder.registerReceiver(loop, reuseGuard, orderGuard);
             redirectedBatches.registerReceiver(loop);
           });
     }
@@ -135,9 +142,16 @@ public final class KafkaListener {
             socket = Cancellable.NONE;
           }
           queryDrains(
-              (drain, done) -> done.accept(drain.disconnectForwardedProducers(includesKafkaJs)),
+              (drain, done) ->
+                  done.accept(
+                      drain.disconnectForwardedProducers(includesKafkaJs, isRemovalStarted)),
               callback);
         });
+  }
+
+  /** As {@link ProducerDrain#checkBacklog} for all loops. Control loop only. */
+  public void checkProducerBacklog(boolean liftsQuota, Consumer<Boolean> callback) {
+    queryDrains((drain, done) -> done.accept(drain.checkBacklog(liftsQuota)), callback);
   }
 
   /** Binds the listener's socket. Call it on the control loop. */
@@ -244,6 +258,7 @@ public final class KafkaListener {
               smallProduceMemory,
               requireNonNull(upgradeWindows[loopIndex]),
               requireNonNull(reuseGuards[loopIndex]),
+              requireNonNull(orderGuards[loopIndex]),
               requireNonNull(pauseDetectors[loopIndex]),
               ownerIndex -> getAdapter(ownerIndex).getAppenders());
       adapters[loopIndex] = adapter;

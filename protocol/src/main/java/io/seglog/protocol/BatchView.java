@@ -133,6 +133,15 @@ public final class BatchView {
     return buffer.getInt(startIndex + BASE_SEQUENCE_INDEX);
   }
 
+  /** Makes the batch idempotent with producer epoch 0, and updates the checksum. */
+  public void assignProducer(long producerId, int baseSequence) {
+    buffer
+        .setLong(startIndex + PRODUCER_ID_INDEX, producerId)
+        .setShort(startIndex + PRODUCER_EPOCH_INDEX, 0)
+        .setInt(startIndex + BASE_SEQUENCE_INDEX, baseSequence);
+    updateChecksum();
+  }
+
   public int getRecordCount() {
     return buffer.getInt(startIndex + RECORD_COUNT_INDEX);
   }

@@ -23,7 +23,8 @@ public record DataLoop(
     DataLoopContext context,
     Replication replication,
     RangeReader reader,
-    ReplicaMaintenance maintenance) {
+    ReplicaMaintenance maintenance,
+    NativeDataService nativeService) {
 
   /**
    * Recovers the loop's store, then starts its services. Runs on the loop of {@code environment}.
@@ -83,7 +84,7 @@ public record DataLoop(
     var reader =
         new RangeReadService(
             context, replication.getRangeLeaders(), replication.getActiveReplicas(), segmentReader);
-    var _ = new NativeDataService(context, replication.getRangeLeaders(), reader);
+    var nativeService = new NativeDataService(context, replication.getRangeLeaders(), reader);
     var maintenance =
         new ReplicaMaintenance(
             context,
@@ -92,6 +93,6 @@ public record DataLoop(
             segmentReader,
             broker.repairThrottles().inbound());
     var _ = new Compactor(context, segmentReader, maintenance, compaction);
-    return new DataLoop(context, replication, reader, maintenance);
+    return new DataLoop(context, replication, reader, maintenance, nativeService);
   }
 }

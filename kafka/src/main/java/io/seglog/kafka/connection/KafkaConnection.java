@@ -160,6 +160,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
   }
 
+  /** Returns whether an append waits for the write quota. */
+  public boolean isDelayedByQuota() {
+    return appendGate != null && pauseCount > 0 && appendGate.getDelayMillis() > 0;
+  }
+
   /** Returns whether requests may wait unread because of this broker's backpressure. */
   public boolean isReadingPaused() {
     return pauseCount > 0
@@ -279,6 +284,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
    */
   public void closeOutput() {
     connection.closeOutput();
+  }
+
+  /** See {@link Connection#enableResetOnExit}. */
+  public void enableResetOnExit() {
+    connection.enableResetOnExit();
   }
 
   /** See {@link Connection#closeWithReset}. */

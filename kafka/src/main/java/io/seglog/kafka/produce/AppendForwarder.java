@@ -1,6 +1,7 @@
 package io.seglog.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.membership.Member;
@@ -44,6 +45,8 @@ public final class AppendForwarder {
 
   private final AdapterContext context;
   private final SequenceReuseGuard reuseGuard;
+  private final ForwardOrderGuard orderGuard;
+  private final SequenceAssigner sequenceAssigner;
   private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
 
   /** The size of the batches that await a retry after their requests have completed. */
@@ -51,23 +54,43 @@ public final class AppendForwarder {
 
   private long nextLogNanos;
 
-  AppendForwarder(AdapterContext context, SequenceReuseGuard reuseGuard) {
+  AppendForwarder(
+      AdapterContext context, SequenceReuseGuard reuseGuard, ForwardOrderGuard orderGuard) {
+    this.orderGuard = orderGuard;
+    sequenceAssigner = new SequenceAssigner(context.getEnvironment().random());
     this.reuseGuard = reuseGuard;
     this.context = context;
     nextLogNanos = context.getNanoTime();
   }
 
   /** Serves the batches that other brokers forward to {@code loop}. Call it on that loop. */
-  public static void registerReceiver(RangeServices loop, SequenceReuseGuard reuseGuard) {
+  public static void registerReceiver(
+      RangeServices loop, SequenceReuseGuard reuseGuard, ForwardOrderGuard orderGuard) {
     loop.context()
         .rpc()
-        .registerMethod(FORWARD_APPEND, call -> appendForwardedBatch(reuseGuard, call));
+        .registerMethod(FORWARD_APPEND, call -> appendForwardedBatch(reuseGuard, orderGuard, call));
   }
 
   /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */
   void appendBatch(RangeId rangeId, BatchView batch, AppendGroup group, int tag) {
+    ForwardOrderGuard.Backlog backlog =
+        group.expectsResponse()
+            ? null
+            : orderGuard.findBacklog(rangeId, group.getWriterKey(BatchView.NO_PRODUCER_ID));
+    if (backlog == null) {
+      enqueueBatch(rangeId, batch, group, tag);
+      return;
+    }
+    var copy = new BatchView();
+    copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
+    batch.copyBytesTo(copy.getBuffer());
+    backlog.delayAppend(() -> enqueueBatch(rangeId, copy, group, tag));
+  }
+
+  private void enqueueBatch(RangeId rangeId, BatchView batch, AppendGroup group, int tag) {
     queuesByRange
-        .computeIfAbsent(rangeId, _ -> new RetryQueue(context, this, reuseGuard, rangeId))
+        .computeIfAbsent(
+            rangeId, _ -> new RetryQueue(context, this, reuseGuard, sequenceAssigner, rangeId))
         .addBatch(batch, group, tag);
   }
 
@@ -110,8 +133,7 @@ public final class AppendForwarder {
       RangeId rangeId,
       ByteBuf batch,
       boolean needsOffset,
-      boolean isOldest,
-      @Nullable SequenceReuse reuse,
+      ForwardAppend.Builder request,
       Consumer<Result<ForwardedAppend>> callback) {
     Member leader = context.getMembership().findMember(leaderId);
     if (leader == null || leader.isDead()) {
@@ -134,11 +156,10 @@ public final class AppendForwarder {
         .getPooledChannel(Endpoint.ofRange(leader.info(), rangeId))
         .call(
             FORWARD_APPEND,
-            describeSequenceReuse(reuse)
+            request
                 .setTopicHigh(key.getTopicHigh())
                 .setTopicLow(key.getTopicLow())
                 .setIndex(key.getIndex())
-                .setIsOldest(isOldest)
                 .setAwaitsSeal(true)
                 .build(),
             batch,
@@ -147,13 +168,26 @@ public final class AppendForwarder {
   }
 
   private static void appendForwardedBatch(
-      SequenceReuseGuard reuseGuard, RpcCall<ForwardAppend, ForwardedAppend> call) {
+      SequenceReuseGuard reuseGuard,
+      ForwardOrderGuard orderGuard,
+      RpcCall<ForwardAppend, ForwardedAppend> call) {
     ForwardAppend request = call.getRequest();
     var batch = new BatchView();
     Frames.readBatch(call.getAttachment(), batch);
+    var rangeId = new RangeId(request.getTopicHigh(), request.getTopicLow(), request.getIndex());
+    ForwardOrderGuard.Backlog backlog =
+        request.hasWriterKey()
+            ? orderGuard.recordForwardedBatch(
+                rangeId, request.getWriterKey(), request.getMaxAgeNanos())
+            : null;
     var response = ForwardedAppend.newBuilder();
     var responder =
         new AppendListener() {
+          @Override
+          public long getWriterKey(long producerId) {
+            return request.getHasAssignedProducer() ? BatchView.NO_PRODUCER_ID : producerId;
+          }
+
           @Override
           public BatchOrder getBatchOrder(int tag) {
             return request.getIsOldest() ? BatchOrder.OLDEST : BatchOrder.UNCHECKED;
@@ -171,6 +205,9 @@ public final class AppendForwarder {
 
           @Override
           public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+            if (backlog != null) {
+              backlog.recordCommit();
+            }
             call.sendResponse(
                 response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset()).build());
           }
@@ -190,11 +227,10 @@ public final class AppendForwarder {
             call.sendFailure(failure);
           }
         };
-    var rangeId = new RangeId(request.getTopicHigh(), request.getTopicLow(), request.getIndex());
     reuseGuard.appendBatch(rangeId, batch, readSequenceReuse(request, batch), responder, 0);
   }
 
-  private static ForwardAppend.Builder describeSequenceReuse(@Nullable SequenceReuse reuse) {
+  static ForwardAppend.Builder describeSequenceReuse(@Nullable SequenceReuse reuse) {
     ForwardAppend.Builder request = ForwardAppend.newBuilder();
     if (reuse != null) {
       request

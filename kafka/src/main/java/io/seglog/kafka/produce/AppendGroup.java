@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
@@ -14,6 +17,8 @@ import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.SequenceStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -31,9 +36,11 @@ final class AppendGroup implements AppendListener {
   private final KafkaConnection connection;
   private final String clientId;
   private final boolean mayOvertake;
+  private final boolean isFromLibrdkafka;
   private final ProduceRequest request;
   private final boolean isFromKafkaJs;
   private final long retryTimeoutNanos;
+  private final long notBeforeNanos;
   private final List<PartitionAppend> appends = new ArrayList<>();
 
   // Confined to the loop of the owner.
@@ -50,9 +57,11 @@ final class AppendGroup implements AppendListener {
     this.owner = owner;
     isFromKafkaJs = produce.isFromKafkaJs();
     retryTimeoutNanos = produce.getRetryTimeoutNanos();
+    notBeforeNanos = produce.getNotBeforeNanos();
     KafkaCall<ProduceRequest> call = produce.getCall();
     connection = call.getConnection();
     mayOvertake = connection.getClientLibrary().handlesAllRetries();
+    isFromLibrdkafka = connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA;
     clientId = call.getHeader().clientId();
     request = call.getRequest();
   }
@@ -72,6 +81,11 @@ final class AppendGroup implements AppendListener {
   /** Returns for how long this broker may retry a batch. */
   long getRetryTimeoutNanos() {
     return retryTimeoutNanos;
+  }
+
+  /** See {@link ProduceResponder#getCaughtUpNanos}. */
+  long getNotBeforeNanos() {
+    return notBeforeNanos;
   }
 
   /** The result of a batch whose topic id is deleted. {@code batch} is an unpooled copy. */
@@ -118,6 +132,26 @@ final class AppendGroup implements AppendListener {
   @Override
   public BatchOrder getBatchOrder(int tag) {
     return appends.get(tag).getOrder();
+  }
+
+  /**
+   * Continues a librdkafka producer after the batches that an unclean seal has lost, because a
+   * sequence error is fatal to it. The offset gap of that seal follows its newest stored batch.
+   */
+  @Override
+  public SequenceStatus reviseSequenceStatus(
+      int tag, LeaderRange range, BatchView batch, SequenceStatus status, ProducerTable producers) {
+    if (status != SequenceStatus.OUT_OF_ORDER
+        || !isFromLibrdkafka
+        || getBatchOrder(tag) != BatchOrder.OLDEST
+        || !producers.followsGap(batch)) {
+      return status;
+    }
+    long[] offsets = producers.listRetainedOffsets(batch.getProducerId());
+    boolean followsOffsetGap =
+        offsets.length > 0
+            && range.getCommitOffset() - offsets[offsets.length - 1] >= Segments.MAX_RECORD_COUNT;
+    return followsOffsetGap ? SequenceStatus.NEXT : status;
   }
 
   /**

@@ -69,6 +69,7 @@ final class PendingProduce {
   private int pendingStepCount = 1;
 
   private final long startNanos;
+  private final long notBeforeNanos;
   private int maxBatchBytes;
   private boolean fromKafkaJs;
   private boolean idempotent;
@@ -86,6 +87,7 @@ final class PendingProduce {
     this.call = call;
     this.responder = responder;
     startNanos = context.getNanoTime();
+    notBeforeNanos = responder.getCaughtUpNanos();
     followsOutputClose = responder.isClosingOutput();
     groups = new AppendGroup[context.broker().dataLoops().size()];
   }
@@ -100,6 +102,15 @@ final class PendingProduce {
 
   List<PartitionAppend> getAppends() {
     return appends;
+  }
+
+  long getElapsedNanos() {
+    return context.getNanoTime() - startNanos;
+  }
+
+  /** See {@link ProduceResponder#getCaughtUpNanos}. */
+  long getNotBeforeNanos() {
+    return notBeforeNanos;
   }
 
   int getMaxBatchBytes() {
@@ -143,6 +154,11 @@ final class PendingProduce {
    */
   boolean isFromKafkaJs() {
     return fromKafkaJs;
+  }
+
+  /** Returns whether the producer's concurrent sends may wait in the client for this response. */
+  boolean mayDelayOtherSends() {
+    return fromKafkaJs && idempotent;
   }
 
   /**
@@ -197,11 +213,14 @@ final class PendingProduce {
 
   /**
    * Returns whether a valid {@code batch} must not be stored, because its response may be
-   * discarded. KafkaJS would reuse the sequence of an idempotent batch for other records. It may
-   * never resend any other batch, so those are stored, at the risk of a duplicate.
+   * discarded. KafkaJS would reuse the sequence of an idempotent batch for other records, which can
+   * fail its retry. It may never resend a part of a send to several brokers. Batches without a
+   * producer id, and those of a producer whose sends span partitions, are therefore stored.
    */
   boolean mustRefuseBatch(ByteBuf batch) {
-    if (!followsOutputClose || !expectsResponse()) {
+    if (!followsOutputClose
+        || !expectsResponse()
+        || (responder.sendsToSeveralPartitions() && needsFinalError())) {
       return false;
     }
     var view = new BatchView();
@@ -347,6 +366,6 @@ final class PendingProduce {
   }
 
   private long getRemainingNanos(int timeoutMillis) {
-    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - (context.getNanoTime() - startNanos);
+    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - getElapsedNanos();
   }
 }

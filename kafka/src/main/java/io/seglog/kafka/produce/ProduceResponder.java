@@ -44,8 +44,16 @@ final class ProduceResponder {
   /** kafka-python discards a response that it reads together with the end of the stream. */
   private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  /** Limits the wait for a moment at which no send waits in the client. */
+  private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   /** Limits what one call of {@link #closeAfterReadTimeout} adds after an unobserved interval. */
   private static final long MAX_READ_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** After this time without backpressure, no backlog remains in the socket buffers. */
+  private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private static final Failure PREDECESSOR_FAILED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the preceding batch must be sent again first");
@@ -70,8 +78,13 @@ final class ProduceResponder {
   private boolean closesAfterResponses;
   private boolean idleCheckScheduled;
   private boolean mayBeKafkaJs;
+  private boolean sendsToSeveralPartitions;
   private boolean needsCloseDelay;
   private boolean closeScheduled;
+  private boolean awaitsEmptyClientQueue;
+
+  /** The time of the last response for which other sends may have waited, or null. */
+  private @Nullable Long lastQueueReleaseNanos;
 
   /** The requests with {@code acks=0} so far, and their count at the last {@link #pollBacklog}. */
   private long unacknowledgedRequestCount;
@@ -83,6 +96,12 @@ final class ProduceResponder {
 
   /** The time of its last call, or null if reading was paused then. */
   private @Nullable Long lastReadSampleNanos;
+
+  /** When reading was last seen paused. */
+  private long lastPauseNanos;
+
+  /** The arrival of the newest request that cannot have waited in the socket buffers. */
+  private long caughtUpNanos;
 
   /** Whether the newest request arrived before the response to the previous one was sent. */
   private boolean pipelining;
@@ -103,6 +122,8 @@ final class ProduceResponder {
     this.context = context;
     this.directory = directory;
     this.connection = connection;
+    caughtUpNanos = context.getNanoTime();
+    lastPauseNanos = caughtUpNanos - CATCH_UP_NANOS;
     outageProbe = new ShardOutageProbe(directory.getShardMonitor());
     pacedResponseTask = new CoalescedTask(responseExecutor, this::sendCompleteResponses);
     resendRequestCount =
@@ -116,23 +137,75 @@ final class ProduceResponder {
   }
 
   PendingProduce startProduce(KafkaCall<ProduceRequest> call) {
+    recordReadState();
+    if (!wasRecentlyPaused()) {
+      caughtUpNanos = context.getNanoTime();
+    }
     var produce = new PendingProduce(context, call, this, appendersByLoop);
     pipelining = !produces.isEmpty();
     produces.add(produce);
     if (!produce.expectsResponse() && ++unacknowledgedRequestCount == 1) {
       // The backlogs of producers that close would otherwise exceed the connections' memory.
       connection.deferPeerClose();
+      // A producer that never reads would lose one more write after an orderly close.
+      connection.enableResetOnExit();
     }
     if (!mayBeKafkaJs && produce.mayNeedClosedPort()) {
       mayBeKafkaJs = true;
       needsCloseDelay = produce.hasPythonClientId();
     }
+    if (mayBeKafkaJs && !sendsToSeveralPartitions) {
+      sendsToSeveralPartitions =
+          call.getRequest().data().topicData().stream()
+                  .mapToInt(topic -> topic.partitionData().size())
+                  .sum()
+              > 1;
+    }
     scheduleProgressCheck();
     return produce;
   }
 
+  /** Returns a time before the newest request was sent, apart from the network's delay. */
+  long getCaughtUpNanos() {
+    return caughtUpNanos;
+  }
+
+  /** Returns whether a producer that may be KafkaJS has named several partitions in one request. */
+  boolean sendsToSeveralPartitions() {
+    return sendsToSeveralPartitions;
+  }
+
+  /** Returns whether requests may wait unread, or the oldest is slow. A steady flow is neither. */
+  boolean hasDelayedRequests() {
+    recordReadState();
+    return wasRecentlyPaused()
+        || (!produces.isEmpty() && produces.getFirst().getElapsedNanos() >= CATCH_UP_NANOS);
+  }
+
   /** KafkaJS can lose the records of a request that gets no response. */
   void closeOutputBetweenRequests() {
+    if (closesAfterResponses) {
+      closeOutputIfAnswered();
+    } else if (!awaitsEmptyClientQueue) {
+      closeOutputOnceClientQueueIsEmpty(context.getNanoTime() + QUEUE_TIMEOUT_NANOS);
+    }
+  }
+
+  /** The sends that wait in idempotent KafkaJS would fail without reaching this broker. */
+  private void closeOutputOnceClientQueueIsEmpty(long deadlineNanos) {
+    long nowNanos = context.getNanoTime();
+    // Falls to 0 at the deadline, so that a busy producer is closed in one of its longer pauses.
+    long minIdleNanos = (deadlineNanos - nowNanos) / (QUEUE_TIMEOUT_NANOS / IDLE_INTERVAL_NANOS);
+    awaitsEmptyClientQueue =
+        lastQueueReleaseNanos != null
+            && (isBusy() || nowNanos - lastQueueReleaseNanos < minIdleNanos)
+            && minIdleNanos > 0;
+    if (awaitsEmptyClientQueue) {
+      context
+          .getEventLoop()
+          .schedule(QUEUE_POLL_NANOS, () -> closeOutputOnceClientQueueIsEmpty(deadlineNanos));
+      return;
+    }
     closesAfterResponses = true;
     closeOutputIfAnswered();
   }
@@ -179,6 +252,7 @@ final class ProduceResponder {
     boolean hasNewRequests = polledRequestCount != unacknowledgedRequestCount;
     polledRequestCount = unacknowledgedRequestCount;
     return hasNewRequests
+        || awaitsEmptyClientQueue
         || connection.hasDelayedRequest()
         || (hasUnacknowledgedRequests() && isBusy())
         || produces.stream().anyMatch(PendingProduce::isRetriedByBroker);
@@ -246,6 +320,16 @@ final class ProduceResponder {
       closeScheduled = true;
       context.getEventLoop().schedule(CLOSE_DELAY_NANOS, connection::closeOutput);
     }
+  }
+
+  private void recordReadState() {
+    if (connection.isReadingPaused()) {
+      lastPauseNanos = context.getNanoTime();
+    }
+  }
+
+  private boolean wasRecentlyPaused() {
+    return context.getNanoTime() - lastPauseNanos < CATCH_UP_NANOS;
   }
 
   private boolean isBusy() {
@@ -316,6 +400,9 @@ final class ProduceResponder {
     if (produce.isFromKafkaJs()) {
       recordSendResult(produce);
     }
+    if (produce.mayDelayOtherSends()) {
+      lastQueueReleaseNanos = context.getNanoTime();
+    }
     if (call.getRequest().acks() != 0) {
       hints
           .getBrokers()
@@ -327,6 +414,7 @@ final class ProduceResponder {
       // A full close would discard the batches that the producer has sent since.
       closeOutputBetweenRequests();
     }
+    recordReadState();
     call.skipResponse();
     if (forwarded) {
       closeOutputWhenIdle();

@@ -58,6 +58,23 @@ public final class ProducerDrain {
     awaitProducers(callback);
   }
 
+  /**
+   * Returns whether batches with {@code acks=0} are delayed on a broker that keeps serving. With
+   * {@code liftsQuota}, it drains the connections that a write quota delays.
+   */
+  public boolean checkBacklog(boolean liftsQuota) {
+    boolean hasBacklog = forwarder.hasDetachedBatches();
+    for (KafkaConnection connection : listUnacknowledgedProducers()) {
+      ProduceResponder responder = handler.getResponder(connection);
+      hasBacklog |= responder.hasDelayedRequests();
+      if (liftsQuota && connection.isDelayedByQuota()) {
+        connection.liftWriteQuota();
+        responder.closeOutputBetweenRequests();
+      }
+    }
+    return hasBacklog;
+  }
+
   public boolean mayHaveKafkaJsProducer() {
     return connections.stream()
         .filter(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))
@@ -68,7 +85,7 @@ public final class ProducerDrain {
    * Disconnects only the producers whose batches this broker forwards, and returns whether a batch
    * of theirs may still arrive or is not stored yet.
    */
-  public boolean disconnectForwardedProducers(boolean includesKafkaJs) {
+  public boolean disconnectForwardedProducers(boolean includesKafkaJs, boolean isRemovalStarted) {
     boolean hasBacklog = forwarder.hasDetachedBatches();
     for (KafkaConnection connection : List.copyOf(connections)) {
       if (!connection.hasUsedApi(ApiKeys.PRODUCE)) {
@@ -77,14 +94,26 @@ public final class ProducerDrain {
       }
       ProduceResponder responder = handler.getResponder(connection);
       if (responder.mayBeKafkaJs() ? includesKafkaJs : responder.hasUnacknowledgedRequests()) {
-        hasBacklog |= !responder.isClosingOutput();
+        boolean wasClosingOutput = responder.isClosingOutput();
         connection.liftWriteQuota();
         responder.closeOutputBetweenRequests();
         responder.closeAfterReadTimeout(MAX_POLL_COUNT * POLL_INTERVAL_NANOS);
-        hasBacklog |= responder.pollBacklog();
+        if (responder.pollBacklog() || !wasClosingOutput) {
+          hasBacklog = true;
+        } else if (isRemovalStarted && responder.hasUnacknowledgedRequests()) {
+          // A removed broker would read the next batch, but could not forward it.
+          connection.closeWithReset();
+        }
       }
     }
     return hasBacklog;
+  }
+
+  private List<KafkaConnection> listUnacknowledgedProducers() {
+    return connections.stream()
+        .filter(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))
+        .filter(connection -> handler.getResponder(connection).hasUnacknowledgedRequests())
+        .toList();
   }
 
   private void awaitProducers(Runnable callback) {
@@ -100,6 +129,8 @@ public final class ProducerDrain {
     }
     idlePollCount = hasBacklog ? 0 : idlePollCount + 1;
     if (!hasBacklog && (!hasProducers || idlePollCount > MAX_IDLE_POLL_COUNT)) {
+      // The next write of a producer that never reads must fail, because nothing would await it.
+      listUnacknowledgedProducers().forEach(KafkaConnection::closeWithReset);
       callback.run();
     } else if (++pollCount > MAX_POLL_COUNT + FINAL_POLL_COUNT) {
       callback.run();

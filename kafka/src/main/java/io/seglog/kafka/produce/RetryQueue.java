@@ -11,6 +11,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardAppend;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
@@ -20,20 +21,24 @@ import io.seglog.protocol.message.SegmentPage;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The incomplete batches of one range in an {@link AppendForwarder}.
  *
  * <p>After a refusal, batches are sent in rounds. A round starts once none is in flight, and sends
- * all that wait to one broker in arrival order, so that no batch overtakes a redirected one. While
- * a batch without a producer id awaits the seal of its segment, a round only reads the segments.
+ * the oldest that wait to one broker in arrival order, so that no batch overtakes a redirected one.
+ * While a batch without a producer id awaits the seal of its segment, a round only reads the
+ * segments.
  */
 final class RetryQueue {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -54,9 +59,16 @@ final class RetryQueue {
   private static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final int LISTED_SEGMENT_COUNT = 2;
 
+  /** Limits the producer ids that this broker adds to a range. */
+  private static final int MAX_FORWARDED_BATCH_COUNT = 256;
+
+  /** A larger round would only wait in the connection's buffer, where its calls can time out. */
+  private static final int MAX_FORWARDED_BYTES = 4 << 20;
+
   private final AdapterContext context;
   private final AppendForwarder forwarder;
   private final SequenceReuseGuard reuseGuard;
+  private final SequenceAssigner sequenceAssigner;
   private final RangeId rangeId;
   private final NavigableMap<Long, RetriedAppend> waitingAppendsByIndex = new TreeMap<>();
   private long appendCount;
@@ -72,6 +84,9 @@ final class RetryQueue {
   /** Whether a refusal has named a newer route since the last round started. */
   private boolean routeAdvanced;
 
+  /** The batches of the last round that are not committed, or a negative value without a round. */
+  private int uncommittedCount = -1;
+
   private boolean roundScheduled;
   private long nextListNanos;
 
@@ -79,10 +94,12 @@ final class RetryQueue {
       AdapterContext context,
       AppendForwarder forwarder,
       SequenceReuseGuard reuseGuard,
+      SequenceAssigner sequenceAssigner,
       RangeId rangeId) {
     this.context = context;
     this.forwarder = forwarder;
     this.reuseGuard = reuseGuard;
+    this.sequenceAssigner = sequenceAssigner;
     this.rangeId = rangeId;
     nextListNanos = context.getNanoTime();
   }
@@ -106,7 +123,7 @@ final class RetryQueue {
       return;
     }
     roundScheduled = true;
-    if (routeAdvanced) {
+    if (routeAdvanced || uncommittedCount == 0) {
       context.getEventLoop().execute(this::startRound);
       return;
     }
@@ -120,6 +137,7 @@ final class RetryQueue {
   private void startRound() {
     roundScheduled = false;
     routeAdvanced = false;
+    uncommittedCount = -1;
     OptionalLong uncommittedOffset =
         waitingAppendsByIndex.values().stream()
             .map(append -> append.uncommitted)
@@ -130,13 +148,44 @@ final class RetryQueue {
       readSeals(uncommittedOffset.getAsLong());
       return;
     }
-    List<RetriedAppend> appends = List.copyOf(waitingAppendsByIndex.values());
-    waitingAppendsByIndex.clear();
-    Route target = route;
+    int localId = context.getMembership().getLocalMember().info().getBrokerId();
+    Route target = route == null || route.getLeaderId() == localId ? null : route;
+    List<RetriedAppend> appends = removeRound(/* isForwarded= */ target != null);
+    if (target != null) {
+      assignSequences(appends);
+    }
+    uncommittedCount = appends.size();
     // The extra count keeps inline results from ending the round early.
     inFlightCount = appends.size() + 1;
     appends.forEach(append -> append.sendBatch(target));
     completeAttempt();
+  }
+
+  private List<RetriedAppend> removeRound(boolean isForwarded) {
+    List<RetriedAppend> appends = new ArrayList<>();
+    long sizeBytes = 0;
+    while (!waitingAppendsByIndex.isEmpty()
+        && (!isForwarded
+            || (appends.size() < MAX_FORWARDED_BATCH_COUNT && sizeBytes < MAX_FORWARDED_BYTES))) {
+      RetriedAppend append = waitingAppendsByIndex.pollFirstEntry().getValue();
+      appends.add(append);
+      sizeBytes += append.bytes.readableBytes();
+    }
+    return appends;
+  }
+
+  private void assignSequences(List<RetriedAppend> appends) {
+    // A leader of an earlier release refuses the gaps between assigned sequences.
+    if (appends.stream().noneMatch(RetriedAppend::needsAssignment)
+        || !context.getMembership().haveAllMembersCurrentProtocol()) {
+      return;
+    }
+    var usedSlots = new BitSet();
+    Stream.concat(appends.stream(), waitingAppendsByIndex.values().stream())
+        .map(append -> append.assignment)
+        .filter(Objects::nonNull)
+        .forEach(assignment -> usedSlots.set(assignment.slot()));
+    appends.forEach(append -> append.assignSequence(usedSlots));
   }
 
   private void readSeals(long fromOffset) {
@@ -166,6 +215,12 @@ final class RetryQueue {
             });
   }
 
+  private void recordCommit() {
+    if (uncommittedCount > 0) {
+      uncommittedCount--;
+    }
+  }
+
   private void recordRefusal(Failure failure, boolean isLocal) {
     lastRefusal = failure;
     Route hint = failure.hasRoute() ? failure.getRoute() : null;
@@ -185,6 +240,7 @@ final class RetryQueue {
     private final int tag;
     private final boolean isIdempotent;
     private final boolean isFromKafkaJs;
+    private final int recordCount;
     private final @Nullable SequenceReuse reuse;
     private final long startNanos = context.getNanoTime();
     private final long timeoutNanos;
@@ -198,12 +254,26 @@ final class RetryQueue {
     /** Set while the outcome of the last attempt depends on a seal. */
     private @Nullable UncommittedBatch uncommitted;
 
+    /**
+     * Set while an attempt with an assigned sequence is in flight, or may have stored the batch.
+     */
+    private SequenceAssigner.@Nullable Assignment assignment;
+
+    /** Whether an attempt with {@link #assignment} had an unknown outcome. */
+    private boolean possiblyStored;
+
+    /**
+     * Whether the last assignment was refused, perhaps because the leader admits no new producer.
+     */
+    private boolean assignmentRefused;
+
     RetriedAppend(BatchView batch, AppendGroup group, int tag) {
       this.group = group;
       this.tag = tag;
       bytes = Unpooled.buffer(batch.getSizeBytes());
       batch.copyBytesTo(bytes);
       isIdempotent = batch.getProducerId() != BatchView.NO_PRODUCER_ID;
+      recordCount = batch.getRecordCount();
       isFromKafkaJs = group.isFromKafkaJs();
       reuse = group.getSequenceReuse(tag);
       timeoutNanos = group.getRetryTimeoutNanos();
@@ -216,12 +286,13 @@ final class RetryQueue {
 
     @Override
     public long getWriterKey(long producerId) {
-      return group == null ? producerId : group.getWriterKey(producerId);
+      long clientProducerId = assignment == null ? producerId : BatchView.NO_PRODUCER_ID;
+      return group == null ? clientProducerId : group.getWriterKey(clientProducerId);
     }
 
     @Override
     public BatchOrder getBatchOrder(int tag) {
-      if (skipsGap) {
+      if (skipsGap || assignment != null) {
         return BatchOrder.OLDEST;
       }
       return group == null ? BatchOrder.UNCHECKED : group.getBatchOrder(tag);
@@ -256,6 +327,7 @@ final class RetryQueue {
 
     @Override
     public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+      recordCommit();
       if (group == null) {
         forwarder.releaseBytes(bytes.capacity());
       } else {
@@ -305,20 +377,31 @@ final class RetryQueue {
       }
     }
 
+    boolean needsAssignment() {
+      return !isIdempotent && assignment == null && (group == null || !group.expectsResponse());
+    }
+
+    void assignSequence(BitSet usedSlots) {
+      if (needsAssignment() && !assignmentRefused) {
+        assignment = sequenceAssigner.assignSequence(usedSlots.nextClearBit(0), recordCount);
+        usedSlots.set(assignment.slot());
+      }
+      assignmentRefused = false;
+    }
+
+    /** {@code target} is null for this broker. */
     void sendBatch(@Nullable Route target) {
-      int localId = context.getMembership().getLocalMember().info().getBrokerId();
-      if (target == null || target.getLeaderId() == localId) {
+      if (target == null) {
         var batch = new BatchView();
-        batch.wrapBuffer(bytes.copy(), 0);
+        batch.wrapBuffer(assignment == null ? bytes.copy() : assignment.createBatch(bytes), 0);
         reuseGuard.appendBatch(rangeId, batch, reuse, this, tag);
       } else {
         forwarder.forwardBatch(
             target.getLeaderId(),
             rangeId,
-            bytes,
+            assignment == null ? bytes : assignment.createBatch(bytes),
             group != null && group.expectsResponse(),
-            skipsGap,
-            reuse,
+            describeBatch(),
             result -> handleResponse(target, result));
       }
     }
@@ -342,6 +425,24 @@ final class RetryQueue {
         waitingAppendsByIndex.remove(index);
         reportFailure(uncommitted == null ? cause : NOT_COMMITTED);
       }
+    }
+
+    private ForwardAppend.Builder describeBatch() {
+      ForwardAppend.Builder request =
+          AppendForwarder.describeSequenceReuse(reuse)
+              .setIsOldest(skipsGap || assignment != null)
+              .setHasAssignedProducer(assignment != null);
+      if (group != null && !group.expectsResponse()) {
+        request
+            .setWriterKey(group.getWriterKey(BatchView.NO_PRODUCER_ID))
+            .setMaxAgeNanos(context.getNanoTime() - group.getNotBeforeNanos());
+      }
+      return request;
+    }
+
+    /** Returns whether a leader recognizes a retry of the batch. */
+    private boolean hasSequence() {
+      return isIdempotent || assignment != null;
     }
 
     /** An overloaded leader recovers without its shard, and a batch with acks=0 is never resent. */
@@ -373,6 +474,7 @@ final class RetryQueue {
             new UncommittedBatch(response.getUncommittedEpoch(), response.getBaseOffset()),
             /* isLocal= */ false);
       } else {
+        recordCommit();
         reportCommit(response);
         completeAttempt();
       }
@@ -380,7 +482,8 @@ final class RetryQueue {
 
     /** The leader recognizes the retry of an idempotent batch, which therefore need not wait. */
     private void awaitSeal(UncommittedBatch batch, boolean isLocal) {
-      uncommitted = isIdempotent ? null : batch;
+      uncommitted = hasSequence() ? null : batch;
+      possiblyStored = assignment != null;
       recordRefusal(NOT_COMMITTED, isLocal);
       waitingAppendsByIndex.put(index, this);
       completeAttempt();
@@ -406,10 +509,17 @@ final class RetryQueue {
       if (Failures.isRetryable(failure)) {
         recordRefusal(failure, isLocal);
       }
+      if (assignment != null) {
+        possiblyStored |= Failures.isOutcomeUnknown(failure);
+        if (!possiblyStored) {
+          assignment = null;
+          assignmentRefused = failure.getCode() == ErrorCode.OVERLOADED;
+        }
+      }
       // KafkaJS would itself repeat a batch whose outcome is unknown.
       boolean mayRetry =
           Failures.isRetryable(failure)
-              ? isIdempotent || isFromKafkaJs || !Failures.isOutcomeUnknown(failure)
+              ? hasSequence() || isFromKafkaJs || !Failures.isOutcomeUnknown(failure)
               : needsDirectConnection(failure) && followsWaitingBatch();
       if (mayRetry) {
         waitingAppendsByIndex.put(index, this);

@@ -10,6 +10,9 @@ import io.seglog.runtime.limits.PacedExecutor;
 import io.seglog.runtime.limits.Pacer;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.server.BrokerSettings;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
@@ -24,6 +27,7 @@ public final class NativeDataService {
   private final RangeReader reader;
   private final ListenerCounters counters;
   private final SubscriptionBudget subscriptionBudget;
+  private final Set<RpcChannel> producerChannels = new LinkedHashSet<>();
 
   /** Registers the handlers with the loop's {@code RpcNode}. */
   public NativeDataService(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
@@ -68,7 +72,16 @@ public final class NativeDataService {
                     channel.getState(SubscriptionSession.class, this::createSubscriptionSession)));
   }
 
+  /**
+   * Makes idle producers send their next appends to a follower, without waiting for this broker.
+   */
+  public void disconnectProducers() {
+    List.copyOf(producerChannels).forEach(RpcChannel::close);
+  }
+
   private AppendSession createAppendSession(RpcChannel channel) {
+    producerChannels.add(channel);
+    channel.addCloseListener(_ -> producerChannels.remove(channel));
     return new AppendSession(context, channel, leaders, counters);
   }
 

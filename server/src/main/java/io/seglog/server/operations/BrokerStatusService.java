@@ -31,7 +31,11 @@ record BrokerStatusService(
 
   void getStatus(BrokerStatusRequest request, Consumer<Result<BrokerStatus>> callback) {
     if (caller.isLocal(request.getBrokerId())) {
-      getLocalStatus(request.getMetricNamesList(), callback);
+      getLocalStatus(
+          request.getMetricNamesList(),
+          request.getAwaitsProducerBacklog()
+              ? Result.forwardFailure(callback, status -> addAwaitedBacklog(status, callback))
+              : callback);
     } else {
       caller.callBroker(
           request.getBrokerId(), OperatorMethods.GET_BROKER_STATUS, request, callback);
@@ -60,6 +64,23 @@ record BrokerStatusService(
                     addProducerBacklog(buildStatus(statuses, recoveries, metricNames), callback)));
   }
 
+  /** The request needs only the permission to describe, so gossip decides whether quotas end. */
+  private void addAwaitedBacklog(BrokerStatus status, Consumer<Result<BrokerStatus>> callback) {
+    boolean liftsQuota =
+        PeerDrainBarrier.isQuorumAtRisk(broker.controlLoop().membership())
+            && caller.membership().listMembers().stream()
+                .anyMatch(member -> member.state() == BrokerState.STOPPING && !member.isDead());
+    broker
+        .kafkaListener()
+        .checkProducerBacklog(
+            liftsQuota, hasBacklog -> reportBacklog(status, hasBacklog, callback));
+  }
+
+  private static void reportBacklog(
+      BrokerStatus status, boolean hasBacklog, Consumer<Result<BrokerStatus>> callback) {
+    callback.accept(Result.ofValue(status.toBuilder().setHasProducerBacklog(hasBacklog).build()));
+  }
+
   /** The process exits as soon as it is removed, so its producers must leave before that. */
   private void addProducerBacklog(BrokerStatus status, Consumer<Result<BrokerStatus>> callback) {
     boolean isRemovalStarted = broker.controlLoop().membership().isRemovalStarted();
@@ -69,13 +90,19 @@ record BrokerStatusService(
       callback.accept(Result.ofValue(status));
       return;
     }
+    if (isRemovalStarted) {
+      // The host may be switched off before this broker learns of its removal.
+      broker.<Boolean>queryDataLoops(
+          (loop, done) -> {
+            loop.nativeService().disconnectProducers();
+            done.accept(true);
+          },
+          _ -> {});
+    }
     broker
         .kafkaListener()
         .disconnectUnacknowledgedProducers(
-            isRemovalStarted,
-            hasBacklog ->
-                callback.accept(
-                    Result.ofValue(status.toBuilder().setHasProducerBacklog(hasBacklog).build())));
+            isRemovalStarted, hasBacklog -> reportBacklog(status, hasBacklog, callback));
   }
 
   private BrokerStatus buildStatus(

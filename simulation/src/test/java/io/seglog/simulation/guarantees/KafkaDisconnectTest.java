@@ -174,6 +174,48 @@ class KafkaDisconnectTest {
     assertThat(topic.storedValues).hasSize(sentCount);
   }
 
+  /** Idempotent KafkaJS sends the next of its concurrent sends once it has a response. */
+  @Test
+  void answersSendsThatWaitInKafkaJsBeforeEndOfOutput() {
+    for (int sequence = 0; sequence < 10; sequence++) {
+      connection.sendRequest(
+          topic.createRequest(
+              -1, KafkaTopicProbe.createKafkaJsBatch(1, sequence, createRecord("queued"))),
+          KAFKAJS_VERSION);
+      if (sequence == 1) {
+        drainConnections();
+      }
+      assertThat(connection.awaitResponse()).as("sequence=%d", sequence).isPresent();
+    }
+    assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
+    fixture.waitUntil(drained::get);
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).hasSize(10);
+  }
+
+  /** The retry omits the batch, and the next send takes its sequence. */
+  @Test
+  void storesIdempotentKafkaJsSendToSeveralPartitionsAfterEndOfOutput() {
+    fixture.createTopic("other");
+    var otherTopic = new KafkaTopicProbe(fixture, "other");
+    otherTopic.startReading();
+    var request =
+        topic.createRequest(-1, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("omitted")));
+    otherTopic.addBatch(request, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("other")));
+    startDrain();
+    connection.sendRequest(request, KAFKAJS_VERSION);
+    fixture.runSeconds(1);
+
+    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "unnamed");
+    next.sendRequest(
+        topic.createRequest(-1, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("next"))),
+        KAFKAJS_VERSION);
+    assertThat(KafkaTopicProbe.awaitResult(next).errorCode()).isEqualTo(Errors.NONE.code());
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).containsExactly("omitted", "next");
+    assertThat(otherTopic.storedValues).containsExactly("other");
+  }
+
   /** KafkaJS omits it from the retry if its new leader has answered another part of the send. */
   @Test
   @ExpectedToFail(
@@ -211,11 +253,15 @@ class KafkaDisconnectTest {
   /** Returns before the end of the stream reaches the client. */
   private void startDrain() {
     fixture.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(21));
+    drainConnections();
+    fixture.simulator.runFor(Duration.ofMillis(10));
+  }
+
+  private void drainConnections() {
     Broker instance = forwarder.findInstance().orElseThrow();
     instance
         .getEventLoop()
         .execute(() -> instance.kafkaListener().drainConnections(() -> drained.set(true)));
-    fixture.simulator.runFor(Duration.ofMillis(10));
   }
 
   private Errors produceValue(SimulatedKafkaClient client, int sequence, String value) {

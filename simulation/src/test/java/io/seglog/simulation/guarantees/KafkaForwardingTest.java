@@ -178,9 +178,6 @@ class KafkaForwardingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a stopping broker does not wait for the backlog of an active one",
-      withExceptions = MultipleFailuresError.class)
   void storesBacklogWithoutAcknowledgementsIfOtherBrokersStopFirst() {
     sendValue(0, false);
     fixture.runSeconds(1);
@@ -197,6 +194,19 @@ class KafkaForwardingTest {
     fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
 
     assertAll(this::requireAllStoredInOrder);
+  }
+
+  @Test
+  void stopsOneBrokerWithoutAwaitingBacklogOfActiveOne() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    SimulatedBroker stopped = findUnusedBroker();
+    sendSlowBacklog();
+    sendBacklog(2000);
+    stopGracefully(stopped);
+    fixture.waitUntil(() -> !stopped.getMachine().isProcessRunning());
+    assertThat(topic.storedValues.size()).isLessThan(2000);
+    requireAllStoredInOrder();
   }
 
   @Test
@@ -252,6 +262,67 @@ class KafkaForwardingTest {
     assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOrderOfProducerWithoutAcknowledgementsThatFollowsMove(boolean isStop) {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    connection = topic.connectTo(leader, "unnamed");
+    connection.pauseReading();
+    sendSlowBacklog();
+    if (isStop) {
+      stopGracefully(leader);
+    } else {
+      fixture.cluster.getOperator().startAction(leader, ManageBrokerRequest.Action.DRAIN);
+    }
+    while (topic.findLeader().equals(leader)) {
+      fixture.simulator.runFor(Duration.ofMillis(100));
+    }
+    connection = topic.connectTo(topic.findLeader(), "unnamed");
+    assertThat(topic.storedValues.size()).isLessThan(1500);
+    sendBacklog(200);
+    requireAllStoredInOrder();
+  }
+
+  @Test
+  void delaysOtherProducerWithSameHostAndClientIdOnlyOnce() {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    var connections = List.of(connection, topic.connectTo(findUnusedBroker(), "unnamed"));
+    for (int index = 0; index < 300; index++) {
+      connection = connections.get(index % 2);
+      sendValue(0, false);
+      fixture.simulator.runFor(Duration.ofMillis(10));
+      if (index > 60) {
+        assertThat(sentValues.size() - topic.storedValues.size()).isLessThan(10);
+      }
+    }
+  }
+
+  /** The batches reach the leader, so a plain retry would store them twice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storesForwardedBatchesWithoutAcknowledgementsOnceIfResponsesAreLost(boolean killsLeader) {
+    sendValue(0, false);
+    fixture.runSeconds(1);
+    SimulatedBroker forwarder = findUnusedBroker();
+    connection = topic.connectTo(forwarder, "unnamed");
+    connection.pauseReading();
+    sendSlowBacklog();
+    fixture.runSeconds(1);
+    fixture.blockLink(leader, forwarder);
+    fixture.runSeconds(1);
+    if (killsLeader) {
+      leader.getMachine().killProcess();
+    }
+    fixture.runSeconds(7);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(30);
+    requireAllStoredInOrder();
+    assertThat(fixture.sumCounter("replication_duplicate_batches")).isPositive();
+  }
+
+  /** The direct batch arrives before the leader has seen any forwarded one. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsOrderOfProducerWithoutAcknowledgementsThatChangesBrokers() {
@@ -269,7 +340,6 @@ class KafkaForwardingTest {
 
   /** The forwarding broker cannot tell whether the leader stored the batch before it crashed. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void storesForwardedBatchWithoutAcknowledgementsIfLeaderNeverResponds() {
     sendValue(0, false);
     fixture.runSeconds(1);

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
@@ -253,14 +252,8 @@ class KafkaJsProducerTest {
   /** Returns a batch with the header fields of KafkaJS, whose value is {@code sequence}. */
   private static MemoryRecords createBatch(boolean isIdempotent, int sequence) {
     var record = new SimpleRecord(1, String.valueOf(sequence).getBytes(UTF_8));
-    return MemoryRecords.withIdempotentRecords(
-        0,
-        Compression.NONE,
-        isIdempotent ? 1 : -1,
-        (short) 0,
-        isIdempotent ? sequence : 0,
-        /* partitionLeaderEpoch= */ 0,
-        record);
+    return KafkaTopicProbe.createKafkaJsBatch(
+        isIdempotent ? 1 : -1, isIdempotent ? sequence : 0, record);
   }
 
   private static Errors listEndOffset(SimulatedKafkaClient client) {

@@ -16,12 +16,14 @@ import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Builds Produce requests for a topic of one range, and records every value that it stores. */
 final class KafkaTopicProbe implements RecordHandler {
@@ -74,13 +76,29 @@ final class KafkaTopicProbe implements RecordHandler {
 
   ProduceRequestData createRequest(int acks, MemoryRecords batch) {
     var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
+    addBatch(request, batch);
+    return request;
+  }
+
+  void addBatch(ProduceRequestData request, MemoryRecords batch) {
     request
         .topicData()
         .add(
             new TopicProduceData()
                 .setName(topic)
                 .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
-    return request;
+  }
+
+  /** KafkaJS writes 0 as the leader epoch and the producer epoch. */
+  static MemoryRecords createKafkaJsBatch(long producerId, int sequence, SimpleRecord record) {
+    return MemoryRecords.withIdempotentRecords(
+        0,
+        Compression.NONE,
+        producerId,
+        (short) 0,
+        sequence,
+        /* partitionLeaderEpoch= */ 0,
+        record);
   }
 
   static PartitionProduceResponse awaitResult(SimulatedKafkaClient connection) {

@@ -6,13 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A producer was idle while its range's leader was decommissioned and its host switched off. */
 class VanishedLeaderRouteTest {
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void appendsWithoutPauseAfterDecommission() {
     var fixture = new ClusterFixture(6, settings -> settings);
     fixture.appendRecords(1);
