@@ -112,16 +112,33 @@ final class SegmentHandle implements StoredSegment {
       int maxBytes,
       boolean urgent,
       Consumer<Result<ByteBuf>> callback) {
+    ReadScheduler.Kind kind = urgent ? ReadScheduler.Kind.URGENT : ReadScheduler.Kind.ORDINARY;
+    readCacheOrDisk(offset, limitOffset, maxBytes, kind, Long.MAX_VALUE, callback);
+  }
+
+  @Override
+  public void tryReadBatches(
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      long maxQueueNanos,
+      Consumer<Result<ByteBuf>> callback) {
+    readCacheOrDisk(
+        offset, limitOffset, maxBytes, ReadScheduler.Kind.ORDINARY, maxQueueNanos, callback);
+  }
+
+  private void readCacheOrDisk(
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      ReadScheduler.Kind kind,
+      long maxQueueNanos,
+      Consumer<Result<ByteBuf>> callback) {
     long address = findCachedBatch(offset, limitOffset);
     if (address == TailCache.NO_ADDRESS) {
       store.reads.submitRead(
           new ReadScheduler.Request(
-              replica,
-              offset,
-              limitOffset,
-              maxBytes,
-              urgent ? ReadScheduler.Kind.URGENT : ReadScheduler.Kind.ORDINARY,
-              callback));
+              replica, offset, limitOffset, maxBytes, kind, maxQueueNanos, callback));
       return;
     }
     ByteBuf batches = store.context.environment().allocator().buffer();
@@ -145,6 +162,7 @@ final class SegmentHandle implements StoredSegment {
                         limitOffset,
                         maxBytes,
                         ReadScheduler.Kind.SCRUB,
+                        Long.MAX_VALUE,
                         callback))));
   }
 

@@ -70,6 +70,17 @@ public interface StoredSegment {
       boolean urgent,
       Consumer<Result<ByteBuf>> callback);
 
+  /**
+   * Like {@link #readBatches}, but fails with {@code OVERLOADED} after {@code maxQueueNanos} in the
+   * queue. A busy disk would otherwise serve only reads whose callers have timed out.
+   */
+  void tryReadBatches(
+      long offset,
+      long limitOffset,
+      int maxBytes,
+      long maxQueueNanos,
+      Consumer<Result<ByteBuf>> callback);
+
   /** Like {@link #readBatches}, but reads the device even if a cache has the batches. */
   void scrubBatches(
       long offset, long limitOffset, int maxBytes, Consumer<Result<ByteBuf>> callback);

@@ -24,7 +24,8 @@ final class LocalReplicaReader {
     this.checker = checker;
   }
 
-  void readBatches(ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
+  void readBatches(
+      ReadSegmentRequest request, long maxQueueNanos, Consumer<Result<ByteBuf>> callback) {
     StoredSegment segment = store.findSegment(SegmentId.fromKey(request.getSegment()));
     if (segment == null) {
       callback.accept(createUnavailableResult(request));
@@ -32,14 +33,18 @@ final class LocalReplicaReader {
         && request.getOffset() >= getLimitOffset(segment)) {
       // This replica may have missed the seal.
       checker.checkReplica(
-          segment.getSegmentId(), _ -> readCommittedBatches(segment, request, callback));
+          segment.getSegmentId(),
+          _ -> readCommittedBatches(segment, request, maxQueueNanos, callback));
     } else {
-      readCommittedBatches(segment, request, callback);
+      readCommittedBatches(segment, request, maxQueueNanos, callback);
     }
   }
 
   private void readCommittedBatches(
-      StoredSegment segment, ReadSegmentRequest request, Consumer<Result<ByteBuf>> callback) {
+      StoredSegment segment,
+      ReadSegmentRequest request,
+      long maxQueueNanos,
+      Consumer<Result<ByteBuf>> callback) {
     long limitOffset = getLimitOffset(segment);
     int maxBytes = Math.clamp(request.getMaxBytes(), 1, MAX_READ_BYTES);
     if (request.getOffset() < segment.getBaseOffset() || request.getOffset() >= limitOffset) {
@@ -47,10 +52,11 @@ final class LocalReplicaReader {
     } else {
       long scanOffset =
           request.hasMinTimestamp() ? segment.findScanOffset(request.getMinTimestamp()) : 0;
-      segment.readBatches(
+      segment.tryReadBatches(
           Math.clamp(scanOffset, request.getOffset(), limitOffset - 1),
           limitOffset,
           maxBytes,
+          maxQueueNanos,
           callback);
     }
   }

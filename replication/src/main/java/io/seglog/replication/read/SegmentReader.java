@@ -40,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentReader {
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Leaves the disk 2 s of {@link #READ_TIMEOUT_NANOS}. */
+  private static final long MAX_BROKER_QUEUE_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** A native consumer adapts its timeout and its window to late responses. */
+  private static final long MAX_CLIENT_QUEUE_NANOS = Long.MAX_VALUE;
+
   /** Leaves a repair's read most of its timeout. */
   private static final long MAX_REPAIR_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -134,6 +140,7 @@ public final class SegmentReader {
       RpcCall<ReadSegmentRequest, Empty> call, ReadSegmentRequest request, IntConsumer onSent) {
     localReader.readBatches(
         request,
+        call.getChannel().getPeerBroker() == null ? MAX_CLIENT_QUEUE_NANOS : MAX_BROKER_QUEUE_NANOS,
         stored -> {
           Result<ByteBuf> result =
               AppendTimeEncoder.isNeededBy(call.getChannel().getPeerHello())
@@ -261,6 +268,7 @@ public final class SegmentReader {
                             ErrorCode.TIMEOUT, "the local disk did not complete the read")));
     localReader.readBatches(
         request,
+        MAX_BROKER_QUEUE_NANOS,
         result -> {
           timer.cancel();
           firstResultCallback.accept(result);

@@ -5,18 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,6 +54,40 @@ class UnreadableReplicaTest {
     fixture.runSeconds(8);
 
     assertThat(readIds.size()).as("records read after one local timeout").isEqualTo(200);
+  }
+
+  @Test
+  void refusesQueuedReadsBeforeTheirCallersTimeOut() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.appendRecords(200);
+    fixture.runSeconds(30);
+    SegmentId segmentId = getFirstSegmentId(fixture);
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    broker.getMachine().getDisk().setLatency(Duration.ofMillis(100), Duration.ofMillis(100));
+    DataLoop peer =
+        fixture.cluster.getBrokers().getLast().findInstance().orElseThrow().dataLoops().getFirst();
+    Endpoint endpoint =
+        Endpoint.ofRange(broker.findInstance().orElseThrow().context().info(), segmentId.rangeId());
+    List<Result<Empty>> results = new ArrayList<>();
+
+    for (int count = 0; count < 2000; count++) {
+      peer.getEventLoop()
+          .execute(() ->
+              peer.context()
+                  .rpc()
+                  .call(
+                      endpoint,
+                      ClientMethods.READ_SEGMENT,
+                      ReadSegmentRequest.newBuilder().setSegment(segmentId.toKey()).build(),
+                      Duration.ofSeconds(5).toNanos(),
+                      results::add));
+    }
+    fixture.runSeconds(15);
+
+    assertThat(results).anyMatch(Result::isSuccess);
+    assertThat(results.stream().filter(result -> result.hasErrorCode(ErrorCode.TIMEOUT)).count())
+        .as("reads that the disk serves after their timeout")
+        .isZero();
   }
 
   @Test

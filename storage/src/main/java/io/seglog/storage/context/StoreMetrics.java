@@ -37,7 +37,7 @@ public final class StoreMetrics {
     readBytes = metrics.registerCounter("storage_read_bytes", "Bytes read from data files.");
     diskReads = metrics.registerCounter("storage_disk_reads", "Reads that missed the tail cache.");
     rejectedReads =
-        metrics.registerCounter("storage_rejected_reads", "Reads refused by a full queue.");
+        metrics.registerCounter("storage_rejected_reads", "Reads refused by a full or slow queue.");
     prefetchedFiles =
         metrics.registerCounter(
             "storage_prefetched_files", "Data files loaded into the page cache.");

@@ -7,6 +7,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.inventory.DataFiles;
 import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.DiskPacer;
@@ -17,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Queues disk reads for a bounded set of workers, which are separate from the log's worker. */
@@ -45,6 +47,7 @@ public final class ReadScheduler {
       long limitOffset,
       int maxBytes,
       Kind kind,
+      long maxQueueNanos,
       Consumer<Result<ByteBuf>> callback) {
     void failRead(ErrorCode code, String reason) {
       callback.accept(Result.ofFailure(createFailure(code, reason)));
@@ -57,6 +60,8 @@ public final class ReadScheduler {
     }
   }
 
+  private record QueuedRead(Request request, long startTick) {}
+
   /** A read that occupies a worker. Ticks do not count a pause of the process as its duration. */
   private record RunningRead(Replica replica, long startTick) {}
 
@@ -66,8 +71,8 @@ public final class ReadScheduler {
   private final DataFiles files;
   private final DiskPacer pacer;
   private final FilePrefetcher prefetcher;
-  private final Deque<Request> requests = new ArrayDeque<>();
-  private final Deque<Request> urgentRequests = new ArrayDeque<>();
+  private final Deque<QueuedRead> requests = new ArrayDeque<>();
+  private final Deque<QueuedRead> urgentRequests = new ArrayDeque<>();
 
   /** A stack, so that a light load keeps only one thread alive. */
   private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
@@ -99,7 +104,7 @@ public final class ReadScheduler {
   }
 
   public void submitRead(Request request) {
-    Deque<Request> queue = request.kind == Kind.URGENT ? urgentRequests : requests;
+    Deque<QueuedRead> queue = request.kind == Kind.URGENT ? urgentRequests : requests;
     if (closed) {
       request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
     } else if (queue.size() == MAX_QUEUED_READS) {
@@ -107,12 +112,12 @@ public final class ReadScheduler {
     } else if (isBlockedByHungRead(request)) {
       rejectRead(request, HUNG_READ_MESSAGE);
     } else {
-      queue.add(request);
+      queue.add(new QueuedRead(request, tickCount));
       dispatchReads();
     }
   }
 
-  /** Detects hung reads, and rejects the queued ones that would wait for them. */
+  /** Detects hung reads, and rejects the queued ones that would wait for them or have expired. */
   public void handleTick() {
     tickCount++;
     runningReads.forEach((read, running) -> {
@@ -120,10 +125,12 @@ public final class ReadScheduler {
         hungReads.put(read, running.replica);
       }
     });
+    rejectQueuedReads(
+        queued ->
+            (tickCount - queued.startTick) * StoreLimits.TICK_NANOS > queued.request.maxQueueNanos,
+        "the disk is too busy to serve the read within its timeout");
     if (!hungReads.isEmpty()) {
-      List<Request> blockedRequests = requests.stream().filter(this::isBlockedByHungRead).toList();
-      requests.removeIf(this::isBlockedByHungRead);
-      blockedRequests.forEach(request -> rejectRead(request, HUNG_READ_MESSAGE));
+      rejectQueuedReads(queued -> isBlockedByHungRead(queued.request), HUNG_READ_MESSAGE);
       dispatchReads();
     }
   }
@@ -150,6 +157,12 @@ public final class ReadScheduler {
         && (hungReads.size() == context.limits().readThreadCount() || hasHungRead(request.replica));
   }
 
+  private void rejectQueuedReads(Predicate<QueuedRead> filter, String message) {
+    List<QueuedRead> rejectedReads = requests.stream().filter(filter).toList();
+    requests.removeIf(filter);
+    rejectedReads.forEach(queued -> rejectRead(queued.request, message));
+  }
+
   private void rejectRead(Request request, String message) {
     context.metrics().rejectedReads.increment();
     request.callback.accept(
@@ -168,10 +181,10 @@ public final class ReadScheduler {
 
   private void dispatchReads() {
     while (!urgentRequests.isEmpty() && !idleWorkers.isEmpty()) {
-      startRead(urgentRequests.remove(), idleWorkers.pop());
+      startRead(urgentRequests.remove().request, idleWorkers.pop());
     }
     while (!requests.isEmpty() && canStartRead()) {
-      startRead(requests.remove(), idleWorkers.pop());
+      startRead(requests.remove().request, idleWorkers.pop());
     }
     if (closeCallback != null && getRunningCount() == 0) {
       prefetcher.close(closeCallback);
