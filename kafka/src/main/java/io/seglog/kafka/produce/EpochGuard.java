@@ -1,5 +1,7 @@
 package io.seglog.kafka.produce;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
@@ -53,21 +55,20 @@ public final class EpochGuard {
   private static final long COMPARISON_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final int OUTCOME_CACHE_BYTES = 4 << 20;
-  private static final int BYTES_PER_OUTCOME = 256;
 
   private record Key(RangeId rangeId, long producerId) {}
 
-  /** Identifies the inputs of a comparison. A batch keeps its records within one epoch. */
-  private record ComparisonKey(Key producer, short epoch, long oldestOffset, long newestOffset) {}
+  /** Identifies the stored batches of a comparison. */
+  private record ComparisonKey(Key producer, long oldestOffset, long newestOffset) {}
 
   private final RangeServices loop;
   private final UpgradeWindow upgradeWindow;
   private final Set<Key> runningComparisons = new HashSet<>();
   private final LongAdder comparisonCount;
 
-  /** The outcomes that came too late for their request, and await its retry. */
-  private final LruCache<ComparisonKey, Outcome> lateOutcomes =
-      new LruCache<>(OUTCOME_CACHE_BYTES, _ -> BYTES_PER_OUTCOME);
+  /** The comparisons that ended too late for their request, and await its retry or successor. */
+  private final LruCache<ComparisonKey, RetainedBatchComparison> lateComparisons =
+      new LruCache<>(OUTCOME_CACHE_BYTES, RetainedBatchComparison::estimateHeapBytes);
 
   EpochGuard(AdapterContext context, UpgradeWindow upgradeWindow) {
     this.upgradeWindow = upgradeWindow;
@@ -126,8 +127,9 @@ public final class EpochGuard {
           Arrays.stream(retained.baseOffsets())
               .filter(offset -> offset >= completed.readEndOffset())
               .toArray();
-      var comparisonKey = new ComparisonKey(key, copy.getProducerEpoch(), offsets[0], newestOffset);
-      Outcome lateOutcome = lateOutcomes.findValue(comparisonKey);
+      var comparisonKey = new ComparisonKey(key, offsets[0], newestOffset);
+      RetainedBatchComparison lateComparison = lateComparisons.findValue(comparisonKey);
+      Outcome lateOutcome = lateComparison == null ? null : lateComparison.findOutcome(copy);
       if (lateOutcome != null) {
         return admitOutcome(tag, retained, lateOutcome);
       }
@@ -186,29 +188,31 @@ public final class EpochGuard {
                     timedOut = true;
                     requestRetry(tag, "the earlier batches are still being read");
                   });
-      var comparison =
-          new RetainedBatchComparison(
-              loop.reader(),
-              range,
-              copy,
-              offsets,
-              result -> {
-                timeout.cancel();
-                handleComparison(tag, retained, comparisonKey, result);
-              });
-      loop.getEventLoop().execute(comparison::compareBatches);
+      var comparison = new RetainedBatchComparison(copy, offsets);
+      loop.getEventLoop()
+          .execute(() ->
+              comparison.compareBatches(
+                  loop.reader(),
+                  range,
+                  result -> {
+                    timeout.cancel();
+                    handleComparison(tag, retained, comparisonKey, result.map(_ -> comparison));
+                  }));
     }
 
     private void handleComparison(
-        int tag, RetainedBatches retained, ComparisonKey comparisonKey, Result<Outcome> result) {
+        int tag,
+        RetainedBatches retained,
+        ComparisonKey comparisonKey,
+        Result<RetainedBatchComparison> result) {
       runningComparisons.remove(key);
       if (timedOut) {
         if (result.isSuccess()) {
-          lateOutcomes.putValue(comparisonKey, result.getValue());
+          lateComparisons.putValue(comparisonKey, result.getValue());
         }
       } else if (result.isFailure()) {
         requestRetry(tag, result.getFailure().getMessage());
-      } else if (admitOutcome(tag, retained, result.getValue())) {
+      } else if (admitOutcome(tag, retained, requireNonNull(result.getValue().findOutcome(copy)))) {
         loop.leaders().appendBatch(key.rangeId(), copy, this, tag);
       }
     }

@@ -1,20 +1,26 @@
 package io.seglog.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.producer.ProducerTable;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a batch's first record with the records of the at most five batches that its producer's
  * state retains. Records are compared because librdkafka also changes batch boundaries. The first
  * suffices because a producer's stored records are a prefix of its queue.
+ *
+ * <p>The reads can outlast the producer's delivery timeout, after which another batch starts
+ * another epoch. A completed comparison therefore also has the outcomes of other batches.
  */
 final class RetainedBatchComparison {
   enum Outcome {
@@ -27,34 +33,25 @@ final class RetainedBatchComparison {
     OLDER_THAN_RETAINED
   }
 
-  private final RangeReader reader;
-  private final LeaderRange range;
-  private final long[] baseOffsets;
-  private final Consumer<Result<Outcome>> callback;
-  private final long timestamp;
-  private final int keySizeBytes;
-  private final ByteBuf content;
-  private boolean recordsRemoved;
-  private int newerBatchCount;
+  private static final int MAX_FINGERPRINT_COUNT = 1 << 16;
+  private static final int BASE_HEAP_BYTES = 1024;
 
-  /** {@code baseOffsets} name committed batches. {@code callback} may run inline. */
-  RetainedBatchComparison(
-      RangeReader reader,
-      LeaderRange range,
-      BatchView batch,
-      long[] baseOffsets,
-      Consumer<Result<Outcome>> callback) {
-    this.reader = reader;
-    this.range = range;
+  private final long[] baseOffsets;
+  private final long firstFingerprint;
+
+  /** Those of the first {@link #MAX_FINGERPRINT_COUNT} records. A collision causes a refusal. */
+  private long[] fingerprints = new long[16];
+
+  private long recordCount;
+  private boolean hasCopy;
+  private boolean recordsRemoved;
+  private int readBatchCount;
+  private long lowestMaxTimestamp = Long.MAX_VALUE;
+
+  /** {@code baseOffsets} name committed batches. */
+  RetainedBatchComparison(BatchView batch, long[] baseOffsets) {
     this.baseOffsets = baseOffsets;
-    this.callback = callback;
-    try (var cursor = new RecordCursor()) {
-      cursor.openBatch(batch);
-      cursor.nextRecord();
-      timestamp = cursor.getCreateTimestamp();
-      keySizeBytes = cursor.getKeySizeBytes();
-      content = Unpooled.copiedBuffer(sliceContent(cursor));
-    }
+    firstFingerprint = hashFirstRecord(batch);
   }
 
   /** Returns the timestamp that the producer gave to the first record of {@code batch}. */
@@ -66,17 +63,44 @@ final class RetainedBatchComparison {
     }
   }
 
-  void compareBatches() {
-    compareBatch(0);
+  /** {@code callback} may run inline. */
+  void compareBatches(RangeReader reader, LeaderRange range, Consumer<Result<Empty>> callback) {
+    compareBatch(reader, range, 0, callback);
   }
 
-  private void compareBatch(int index) {
+  /**
+   * Requires that {@link #compareBatches} has succeeded. Returns null only for a batch other than
+   * the constructor's, if there were too many records to retain their fingerprints.
+   */
+  @Nullable Outcome findOutcome(BatchView batch) {
+    long fingerprint = hashFirstRecord(batch);
+    if (fingerprint != firstFingerprint && recordCount > MAX_FINGERPRINT_COUNT) {
+      return null;
+    }
+    if (fingerprint == firstFingerprint ? hasCopy : containsFingerprint(fingerprint)) {
+      return Outcome.COPY;
+    }
+    if (recordsRemoved) {
+      return Outcome.RECORDS_REMOVED;
+    }
+    return readBatchCount == ProducerTable.RETAINED_BATCH_COUNT
+            && lowestMaxTimestamp >= readFirstTimestamp(batch)
+        ? Outcome.OLDER_THAN_RETAINED
+        : Outcome.NO_COPY;
+  }
+
+  long estimateHeapBytes() {
+    return BASE_HEAP_BYTES + (long) Long.BYTES * fingerprints.length;
+  }
+
+  private boolean containsFingerprint(long fingerprint) {
+    return Arrays.stream(fingerprints).limit(recordCount).anyMatch(other -> other == fingerprint);
+  }
+
+  private void compareBatch(
+      RangeReader reader, LeaderRange range, int index, Consumer<Result<Empty>> callback) {
     if (index == baseOffsets.length) {
-      Outcome outcome =
-          newerBatchCount == ProducerTable.RETAINED_BATCH_COUNT
-              ? Outcome.OLDER_THAN_RETAINED
-              : Outcome.NO_COPY;
-      callback.accept(Result.ofValue(recordsRemoved ? Outcome.RECORDS_REMOVED : outcome));
+      callback.accept(Result.DONE);
       return;
     }
     reader.readBatches(
@@ -84,40 +108,63 @@ final class RetainedBatchComparison {
         baseOffsets[index],
         /* maxBytes= */ 1,
         result -> {
-          if (result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)) {
-            recordsRemoved = true;
-            compareBatch(index + 1);
-          } else if (result.isFailure()) {
+          if (result.isFailure() && !result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)) {
             callback.accept(Result.ofFailure(result.getFailure()));
-          } else if (containsCopy(result.getValue())) {
-            callback.accept(Result.ofValue(Outcome.COPY));
-          } else {
-            compareBatch(index + 1);
+            return;
           }
+          if (result.isSuccess() && result.getValue().isReadable()) {
+            addFirstBatch(result.getValue());
+          } else {
+            recordsRemoved = true;
+          }
+          compareBatch(reader, range, index + 1, callback);
         });
   }
 
-  private boolean containsCopy(ByteBuf batches) {
+  private void addFirstBatch(ByteBuf batches) {
     var batch = new BatchView();
     batch.wrapBuffer(batches, batches.readerIndex());
-    if (!batches.isReadable()) {
-      recordsRemoved = true;
-      return false;
-    }
-    newerBatchCount += batch.getMaxTimestamp() >= timestamp ? 1 : 0;
+    readBatchCount++;
+    lowestMaxTimestamp = Math.min(lowestMaxTimestamp, batch.getMaxTimestamp());
     // Compaction regroups records into batches without a producer.
     recordsRemoved |= batch.getProducerId() == BatchView.NO_PRODUCER_ID;
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
       while (cursor.nextRecord()) {
-        if (cursor.getCreateTimestamp() == timestamp
-            && cursor.getKeySizeBytes() == keySizeBytes
-            && sliceContent(cursor).equals(content)) {
-          return true;
-        }
+        addFingerprint(hashRecord(cursor));
       }
-      return false;
     }
+  }
+
+  private void addFingerprint(long fingerprint) {
+    hasCopy |= fingerprint == firstFingerprint;
+    if (recordCount < MAX_FINGERPRINT_COUNT) {
+      if (recordCount == fingerprints.length) {
+        fingerprints = Arrays.copyOf(fingerprints, 2 * fingerprints.length);
+      }
+      fingerprints[(int) recordCount] = fingerprint;
+    }
+    recordCount++;
+  }
+
+  private static long hashFirstRecord(BatchView batch) {
+    try (var cursor = new RecordCursor()) {
+      cursor.openBatch(batch);
+      cursor.nextRecord();
+      return hashRecord(cursor);
+    }
+  }
+
+  private static long hashRecord(RecordCursor cursor) {
+    ByteBuf content = sliceContent(cursor);
+    long sizes = ((long) content.readableBytes() << Integer.SIZE) + cursor.getKeySizeBytes();
+    long hash = Hashes.mixBits(Hashes.mixBits(sizes) + cursor.getCreateTimestamp());
+    while (content.isReadable()) {
+      hash =
+          Hashes.mixBits(
+              hash + (content.isReadable(Long.BYTES) ? content.readLong() : content.readByte()));
+    }
+    return hash;
   }
 
   static ByteBuf sliceContent(RecordCursor cursor) {

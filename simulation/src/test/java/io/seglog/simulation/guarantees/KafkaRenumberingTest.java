@@ -67,16 +67,24 @@ class KafkaRenumberingTest {
 
   @Test
   void storesNothingUntilRetryAfterSlowComparison() {
-    // These records push the producer's batch out of the caches.
-    fixture.appendRecords(200);
-    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
-      broker.getMachine().getDisk().setLatency(Duration.ofMillis(250), Duration.ofMillis(300));
-    }
+    delayComparisons();
     SimulatedKafkaClient connection = connectToLeader();
     assertThat(produceValue(connection, 1, 10, "second")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     fixture.runSeconds(3);
     assertThat(topic.storedValues).doesNotContain("second");
     assertThat(produceValue(connection, 1, 10, "second")).isEqualTo(Errors.NONE);
+  }
+
+  /** With a short delivery timeout, each batch expires before its own comparison ends. */
+  @Test
+  void answersLaterEpochsFromSlowComparisonOfExpiredBatch() {
+    delayComparisons();
+    SimulatedKafkaClient connection = connectToLeader();
+    assertThat(produceValue(connection, 1, 10, "expired")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    fixture.runSeconds(3);
+
+    assertThat(produceValue(connection, 2, 10, "first")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceValue(connection, 3, 10, "second")).isEqualTo(Errors.NONE);
   }
 
   /** A leader of release 0.1 may have stored five batches ahead of an unanswered one. */
@@ -199,6 +207,14 @@ class KafkaRenumberingTest {
     fixture.runSeconds(2 * Range.MIN_PRODUCER_RETENTION_SECONDS);
     assertThat(produceValue(connectToLeader(), 2, 11, "second"))
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  private void delayComparisons() {
+    // These records push the producer's batch out of the caches.
+    fixture.appendRecords(200);
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      broker.getMachine().getDisk().setLatency(Duration.ofMillis(250), Duration.ofMillis(300));
+    }
   }
 
   private void moveLeader() {
