@@ -75,15 +75,18 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
 
   /** Fetches partition 0 of {@code topic} without a session. */
   public PartitionData fetchPartition(String topic, String rack, long offset) {
-    var partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
-    var request =
-        new FetchRequestData()
-            .setRackId(rack)
-            .setMinBytes(1)
-            .setMaxWaitMs(500)
-            .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
-    var response = (FetchResponseData) callApi(request, FETCH_VERSION);
+    var response =
+        (FetchResponseData) callApi(createFetchRequest(topic, rack, offset), FETCH_VERSION);
     return response.responses().getFirst().partitions().getFirst();
+  }
+
+  public static FetchRequestData createFetchRequest(String topic, String rack, long offset) {
+    var partition = new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20);
+    return new FetchRequestData()
+        .setRackId(rack)
+        .setMinBytes(1)
+        .setMaxWaitMs(500)
+        .setTopics(List.of(new FetchTopic().setTopic(topic).setPartitions(List.of(partition))));
   }
 
   public void sendRequest(ApiMessage request, int version) {

@@ -1,7 +1,6 @@
 package io.seglog.kafka.fetch;
 
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.kafka.cluster.LeaderHints;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ClientLibrary;
@@ -128,13 +127,12 @@ final class FetchSession {
 
   /**
    * Returns whether the consumer may have been sent here as to a preferred replica, and would stay
-   * after an error. That includes a former leader in another data center. Clients that get leader
-   * hints, and Java, return by themselves.
+   * after an error. That includes a former leader in another data center. Only Java is known to
+   * return by itself. librdkafka can apply a hint while it returns to the old leader, and then
+   * stays there as at a preferred replica.
    */
-  boolean needsPreferredLeader(LeaderHints hints) {
-    return !datacenter.isEmpty()
-        && !hints.isEnabled()
-        && connection.getClientLibrary() != ClientLibrary.JAVA;
+  boolean needsPreferredLeader() {
+    return !datacenter.isEmpty() && connection.getClientLibrary() != ClientLibrary.JAVA;
   }
 
   PositionTracker getPositionTracker() {

@@ -28,6 +28,8 @@ import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -211,6 +213,25 @@ class StaleReadTest {
     trimRange(1);
     PartitionData redirect =
         connectClient(follower, softwareName).fetchPartition(TOPIC, getDatacenter(follower), 0);
+    assertThat(redirect.errorCode()).isEqualTo(Errors.NONE.code());
+    assertThat(redirect.preferredReadReplica()).isEqualTo(replicas.getFirst().getId());
+  }
+
+  /** An error with a leader hint can leave librdkafka at the old leader for five minutes. */
+  @Test
+  void namesLeaderAsPreferredReplicaInVersionWithLeaderHints() {
+    SimulatedBroker follower = replicas.get(1);
+    trimRange(1);
+    SimulatedKafkaClient client = connectClient(follower, LIBRDKAFKA);
+    var listing =
+        (MetadataResponseData) client.callApi(new MetadataRequestData().setTopics(null), 12);
+    FetchRequestData request =
+        SimulatedKafkaClient.createFetchRequest(TOPIC, getDatacenter(follower), 0);
+    request.topics().getFirst().setTopicId(listing.topics().find(TOPIC).topicId());
+
+    var response = (FetchResponseData) client.callApi(request, 16);
+
+    PartitionData redirect = response.responses().getFirst().partitions().getFirst();
     assertThat(redirect.errorCode()).isEqualTo(Errors.NONE.code());
     assertThat(redirect.preferredReadReplica()).isEqualTo(replicas.getFirst().getId());
   }
