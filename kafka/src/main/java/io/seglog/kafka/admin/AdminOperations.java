@@ -2,6 +2,7 @@ package io.seglog.kafka.admin;
 
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.MinorityRouting;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
@@ -10,6 +11,7 @@ import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.ChangeOrigin;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
@@ -17,6 +19,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -76,6 +79,13 @@ public record AdminOperations(
       BiConsumer<AdminOperations, KafkaCall<R>> handler) {
     return call -> {
       TopicChanges request = TopicChanges.fromRequest(call.getRequest().data());
+      List<String> topicNames =
+          request.changes().stream().map(FencedCall.Change::topicName).toList();
+      // A trim goes to the range's leader instead of the controller.
+      if (request.kind() != ChangeOrigin.Kind.TRIM
+          && new MinorityRouting(context).tryRedirectCall(call, topicNames)) {
+        return;
+      }
       var fencedCall = new FencedCall(context, call, request.kind());
       TopicAdmin fencedAdmin =
           admin.wrapMetadata((metadata, _) -> fencedCall.wrapMetadata(metadata));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.kafka.admin.AdminOperations.Options;
 import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.MinorityRouting;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
@@ -88,6 +89,14 @@ public record ConfigHandler(AdminOperations operations) {
   }
 
   private void describeConfigs(KafkaCall<DescribeConfigsRequest> call) {
+    List<String> topicNames =
+        call.getRequest().data().resources().stream()
+            .filter(resource -> resource.resourceType() == ConfigResource.Type.TOPIC.id())
+            .map(resource -> resource.resourceName())
+            .toList();
+    if (new MinorityRouting(operations.context()).tryRedirectCall(call, topicNames)) {
+      return;
+    }
     FanOut.<DescribeConfigsResource, DescribeConfigsResult>collectValues(
         listDistinctResources(call.getRequest().data().resources()),
         (resource, done) ->

@@ -2,17 +2,21 @@ package io.seglog.kafka.cluster;
 
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.limits.PacedExecutor;
 import io.seglog.runtime.limits.Pacer;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
 public record AdapterContext(
@@ -85,5 +89,12 @@ public record AdapterContext(
     } else {
       getEventLoop().execute(task);
     }
+  }
+
+  public List<Member> listLiveVoters(ShardInfo shard) {
+    return shard.getVoterIdsList().stream()
+        .flatMap(brokerId -> Stream.ofNullable(getMembership().findMember(brokerId)))
+        .filter(member -> !member.isDead())
+        .toList();
   }
 }

@@ -280,7 +280,7 @@ final class CatalogScan {
     List<Member> voters =
         context.broker().shardMap().listShards().stream()
             .filter(shard -> hasRouteHints && shard.getShardId() == cursor.shardId())
-            .flatMap(shard -> RouteHints.listLiveVoters(context, shard).stream())
+            .flatMap(shard -> context.listLiveVoters(shard).stream())
             .toList();
     new ReplicaListing(
             context,

@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.kafka.cluster.MinorityRouting;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.ShardMonitor;
@@ -28,6 +29,9 @@ record PartitionPager(TopicDescriber describer, TopicAdmin admin, PendingDescrip
     String firstName = request.cursor() == null ? "" : request.cursor().topicName();
     var names = new TreeSet<String>();
     request.topics().forEach(topic -> names.add(topic.name()));
+    if (new MinorityRouting(describer.context()).tryRedirectCall(call, names)) {
+      return;
+    }
     if (!names.isEmpty()) {
       describeTopics(call, names.tailSet(firstName), List.of());
       return;

@@ -8,7 +8,6 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.runtime.limits.LruCache;
@@ -106,13 +105,6 @@ final class RouteHints {
         .max(Comparator.comparingLong(TopicInfo::getVersion));
   }
 
-  static List<Member> listLiveVoters(AdapterContext context, ShardInfo shard) {
-    return shard.getVoterIdsList().stream()
-        .flatMap(brokerId -> Stream.ofNullable(context.getMembership().findMember(brokerId)))
-        .filter(member -> !member.isDead())
-        .toList();
-  }
-
   /** Requests share a running query, because each reply is a copy of all the topic's routes. */
   private void queryReplicas(String name, Consumer<Optional<TopicInfo>> callback) {
     List<Consumer<Optional<TopicInfo>>> waiters =
@@ -124,7 +116,7 @@ final class RouteHints {
     LookupTopic lookup = LookupTopic.newBuilder().setName(name).build();
     List<Member> voters =
         Stream.ofNullable(context.broker().shardMap().findShardByHash(TopicNames.hashName(name)))
-            .flatMap(shard -> listLiveVoters(context, shard).stream())
+            .flatMap(shard -> context.listLiveVoters(shard).stream())
             .toList();
     RpcNode rpc = context.localLoop().context().rpc();
     FanOut.<Member, Result<TopicInfo>>collectValues(

@@ -4,18 +4,19 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.protocol.TopicNames;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a broker that is cut off from its peers tells the Kafka clients that still reach it. */
 class IsolatedBrokerClientsTest {
@@ -61,8 +62,64 @@ class IsolatedBrokerClientsTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void namesBrokerOfMajorityInMinorityWithShardQuorum() {
+    List<Integer> minorityIds = isolateQuorumOfFirstShard();
+    SimulatedKafkaClient client = connectJavaClient(minorityIds.getFirst());
+
+    var response = (MetadataResponseData) client.callApi(new MetadataRequestData(), 12);
+
+    assertAll(() -> assertThat(response.controllerId()).isNotIn(minorityIds));
+  }
+
+  /** The majority may be down, and the client asks again after a failed connection attempt. */
+  @Test
+  void namesItselfInMinorityIfClientRepeatsRequest() {
+    int brokerId = isolateQuorumOfFirstShard().getFirst();
+    SimulatedKafkaClient client = connectJavaClient(brokerId);
+    client.callApi(new MetadataRequestData(), 12);
+
+    var response = (MetadataResponseData) client.callApi(new MetadataRequestData(), 12);
+
+    assertThat(response.controllerId()).isEqualTo(brokerId);
+  }
+
+  @Test
+  void closesConnectionInMinorityOnlyForTopicOfUnreachableShard() {
+    List<Integer> minorityIds = isolateQuorumOfFirstShard();
+    var outcomes = new HashSet<Boolean>();
+    for (int index = 0; index < 40; index++) {
+      String name = "topic-" + index;
+      var request = new CreateTopicsRequestData();
+      request
+          .topics()
+          .add(
+              new CreatableTopic()
+                  .setName(name)
+                  .setNumPartitions(1)
+                  .setReplicationFactor((short) -1));
+      SimulatedKafkaClient client = connectJavaClient(minorityIds.getFirst());
+      client.sendRequest(request, 7);
+
+      boolean hasQuorum =
+          cluster
+              .getControlLoop()
+              .membership()
+              .getShardMap()
+              .findShardByHash(TopicNames.hashName(name))
+              .getVoterIdsList()
+              .containsAll(minorityIds);
+      assertThat(client.awaitResponse().isPresent()).as(name).isEqualTo(hasQuorum);
+      outcomes.add(hasQuorum);
+    }
+    assertThat(outcomes).hasSize(2);
+  }
+
+  private SimulatedKafkaClient connectJavaClient(int brokerId) {
+    return cluster.connectKafkaClient(cluster.brokers.findBroker(brokerId).orElseThrow(), JAVA);
+  }
+
+  /** Returns the ids of the isolated brokers. */
+  private List<Integer> isolateQuorumOfFirstShard() {
     List<Integer> minorityIds =
         cluster
             .getControlLoop()
@@ -74,13 +131,7 @@ class IsolatedBrokerClientsTest {
             .subList(0, 2);
     isolateBrokers(minorityIds);
     cluster.simulator.runFor(Duration.ofSeconds(40));
-    SimulatedKafkaClient client =
-        cluster.connectKafkaClient(
-            cluster.brokers.findBroker(minorityIds.getFirst()).orElseThrow(), JAVA);
-
-    var response = (MetadataResponseData) client.callApi(new MetadataRequestData(), 12);
-
-    assertAll(() -> assertThat(response.controllerId()).isNotIn(minorityIds));
+    return minorityIds;
   }
 
   /** Returns no response if the broker closes the connection. */

@@ -1,0 +1,75 @@
+package io.seglog.kafka.cluster;
+
+import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ShardInfo;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Directs Java admin clients away from a broker that reaches at most half of the members. The
+ * others may be down, or may run beyond a partition. Only the client can find out, so it tries one
+ * of them, and this broker keeps serving the shards that it reaches.
+ */
+public record MinorityRouting(AdapterContext context) {
+  private static final class ControllerState {
+    private boolean namedUnreachableMember;
+  }
+
+  /** Returns the members that are alive or may return. */
+  public List<Member> listCurrentMembers() {
+    Membership membership = context.getMembership();
+    return membership.listMembers().stream()
+        .filter(member -> !member.isDead() || !membership.isLost(member.identity()))
+        .toList();
+  }
+
+  public boolean hasLiveMajority() {
+    List<Member> members = listCurrentMembers();
+    return 2 * members.stream().filter(member -> !member.isDead()).count() > members.size();
+  }
+
+  /**
+   * Returns the unreachable members of which the client should try one as its controller. Every
+   * second call returns none, because a client that cannot connect repeats its Metadata request.
+   */
+  public List<Member> selectControllerCandidates(KafkaConnection connection) {
+    if (!isJavaClientOfMinority(connection)) {
+      return List.of();
+    }
+    ControllerState state = connection.getState(ControllerState.class, _ -> new ControllerState());
+    state.namedUnreachableMember = !state.namedUnreachableMember;
+    return state.namedUnreachableMember
+        ? listCurrentMembers().stream().filter(Member::isDead).toList()
+        : List.of();
+  }
+
+  /**
+   * Closes the connection of {@code call}, which must not have started, if only the unreachable
+   * members could serve any of {@code topicNames}. Returns whether it did.
+   */
+  public boolean tryRedirectCall(KafkaCall<?> call, Collection<String> topicNames) {
+    boolean redirects =
+        !topicNames.isEmpty()
+            && topicNames.stream().allMatch(this::lacksLiveQuorum)
+            && isJavaClientOfMinority(call.getConnection());
+    if (redirects) {
+      // The client would repeat an earlier change that it has no response to.
+      call.runWhenWritable(call::closeConnection);
+    }
+    return redirects;
+  }
+
+  private boolean isJavaClientOfMinority(KafkaConnection connection) {
+    return connection.getClientLibrary() == ClientLibrary.JAVA && !hasLiveMajority();
+  }
+
+  private boolean lacksLiveQuorum(String topicName) {
+    ShardInfo shard = context.broker().shardMap().findShardByHash(TopicNames.hashName(topicName));
+    return shard != null && 2 * context.listLiveVoters(shard).size() <= shard.getVoterIdsCount();
+  }
+}
