@@ -47,11 +47,7 @@ class StaleRouteHintTest {
 
   @Test
   void givesMarkedRoutesToLibrdkafkaConnectionThatHasProduced() {
-    SimulatedKafkaClient client = connectLibrdkafkaClient();
-    client.callApi(createRequest(), 4);
-    MemoryRecords batch =
-        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
-    client.callApi(new KafkaTopicProbe(fixture, TOPIC).createRequest(-1, batch), 7);
+    SimulatedKafkaClient client = connectActiveProducer();
     stopShard();
 
     assertThat(listEntries(client, createRequest(TOPIC), 4))
@@ -97,6 +93,17 @@ class StaleRouteHintTest {
             StaleRouteHintTest::assertUnavailable);
   }
 
+  /** The request equals a refresh of the producer's routes. A repeated topic causes _BAD_MSG. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void repeatsNoTopicInDescribeTopicsOfActiveLibrdkafkaProducer() {
+    SimulatedKafkaClient client = connectActiveProducer();
+    stopShard();
+
+    assertThat(listEntries(client, createRequest(TOPIC).setAllowAutoTopicCreation(false), 13))
+        .hasSize(1);
+  }
+
   /** Its DescribeTopics rejects a response that repeats a topic. */
   @Test
   void givesOnlyErrorToLibrdkafkaAdminClient() {
@@ -131,6 +138,15 @@ class StaleRouteHintTest {
 
   private SimulatedKafkaClient connectLibrdkafkaClient() {
     return new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "librdkafka");
+  }
+
+  private SimulatedKafkaClient connectActiveProducer() {
+    SimulatedKafkaClient client = connectLibrdkafkaClient();
+    client.callApi(createRequest(), 4);
+    MemoryRecords batch =
+        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
+    client.callApi(new KafkaTopicProbe(fixture, TOPIC).createRequest(-1, batch), 7);
+    return client;
   }
 
   private void stopShard() {
