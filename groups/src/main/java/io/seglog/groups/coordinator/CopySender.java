@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class CopySender {
   private final CoordinatorContext context;
   private final RpcNode rpc;
+  private final CopyStore copies;
   private final HostedGroup group;
   private final CoalescedTask updateTask;
 
@@ -37,9 +38,10 @@ final class CopySender {
   private boolean isCopyCurrent;
   private boolean hasCopiedMembers;
 
-  CopySender(CoordinatorContext context, RpcNode rpc, HostedGroup group) {
+  CopySender(CoordinatorContext context, RpcNode rpc, CopyStore copies, HostedGroup group) {
     this.context = context;
     this.rpc = rpc;
+    this.copies = copies;
     this.group = group;
     updateTask = new CoalescedTask(context.getEventLoop(), this::updateCopy);
   }
@@ -50,6 +52,10 @@ final class CopySender {
     copiedSessions.clear();
     isCopyCurrent = false;
     requestUpdate();
+  }
+
+  void removeOwnCopy() {
+    copies.removeOwnCopy(group.getName());
   }
 
   void requestUpdate() {
@@ -71,13 +77,14 @@ final class CopySender {
         group.getStateMachine().isStableWithDynamicMembers()
             && group.getTopics().selectWithheldTopics(group.listSubscribedTopics()).isEmpty();
     List<TopicSnapshot> readTopics = group.getTopics().captureReadTopics();
-    Member successor = copiesMembers || !readTopics.isEmpty() ? findSuccessor() : null;
+    boolean needsCopy = copiesMembers || !readTopics.isEmpty();
+    Member successor = needsCopy ? findSuccessor() : null;
     boolean hasChanged =
         changeReceiver(successor)
             || copiesMembers != hasCopiedMembers
             || (copiesMembers && !isCopyCurrent)
             || !readTopics.equals(copiedReadTopics);
-    if (successor == null || (!hasChanged && context.getNanoTime() - resendAtNanos < 0)) {
+    if (!hasChanged && context.getNanoTime() - resendAtNanos < 0) {
       return;
     }
     hasCopiedMembers = copiesMembers;
@@ -85,10 +92,18 @@ final class CopySender {
     resendAtNanos = context.getNanoTime() + CopyStore.EXPIRY_NANOS / 2;
     if (copiesMembers) {
       sendSnapshot(successor, group.listSubscribedTopics());
+    } else if (needsCopy) {
+      publishCopy(successor, GroupSnapshot.newBuilder().addAllTopics(readTopics).build());
     } else {
-      sendCopy(
-          successor,
-          GroupCopy.newBuilder().setSnapshot(GroupSnapshot.newBuilder().addAllTopics(readTopics)));
+      removeOwnCopy();
+    }
+  }
+
+  /** There is no {@code successor} while all other brokers are stopping. */
+  private void publishCopy(@Nullable Member successor, GroupSnapshot snapshot) {
+    copies.setOwnCopy(group.getName(), snapshot);
+    if (successor != null) {
+      sendCopy(successor, GroupCopy.newBuilder().setSnapshot(snapshot));
     }
   }
 
@@ -114,7 +129,7 @@ final class CopySender {
     return hasChanged;
   }
 
-  private void sendSnapshot(Member successor, Set<String> topics) {
+  private void sendSnapshot(@Nullable Member successor, Set<String> topics) {
     GroupSnapshot.Builder snapshot = group.captureMembers().orElse(null);
     if (snapshot == null) {
       return;
@@ -131,7 +146,7 @@ final class CopySender {
     }
     isCopyCurrent = true;
     if (snapshot.build().getSerializedSize() <= GroupTable.MAX_SNAPSHOT_BYTES) {
-      sendCopy(successor, GroupCopy.newBuilder().setSnapshot(snapshot));
+      publishCopy(successor, snapshot.build());
     }
   }
 

@@ -8,7 +8,7 @@ import io.seglog.protocol.message.GroupCopy;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.RpcNode;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -26,11 +26,43 @@ final class CopyStore {
   private record Entry(GroupSnapshot snapshot, MemoryAccount memory, Cancellable expiryTimer) {}
 
   private final CoordinatorContext context;
-  private final Map<String, Entry> entriesByGroup = new HashMap<>();
+  private final Map<String, Entry> entriesByGroup = new LinkedHashMap<>();
+
+  /** What this broker's next process needs of the groups that it coordinates. */
+  private final Map<String, GroupSnapshot> ownCopiesByGroup = new LinkedHashMap<>();
+
+  private Runnable changeListener = () -> {};
 
   CopyStore(CoordinatorContext context, RpcNode rpc) {
     this.context = context;
     rpc.registerMethod(STORE_COPY, call -> call.sendResult(storeCopy(call.getRequest())));
+  }
+
+  /** A restarted broker has only the topic ids of a copy whose members another broker still has. */
+  static boolean isMoreComplete(GroupSnapshot copy, GroupSnapshot other) {
+    return copy.hasStateMachine() && !other.hasStateMachine();
+  }
+
+  void setChangeListener(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  void setOwnCopy(String group, GroupSnapshot copy) {
+    ownCopiesByGroup.put(group, GroupHintFile.selectPersistentState(copy));
+    changeListener.run();
+  }
+
+  void removeOwnCopy(String group) {
+    if (ownCopiesByGroup.remove(group) != null) {
+      changeListener.run();
+    }
+  }
+
+  /** Includes those of {@link #setOwnCopy}. */
+  Map<String, GroupSnapshot> captureCopies() {
+    var copiesByGroup = new LinkedHashMap<>(ownCopiesByGroup);
+    entriesByGroup.forEach((group, entry) -> copiesByGroup.putIfAbsent(group, entry.snapshot()));
+    return copiesByGroup;
   }
 
   Optional<GroupSnapshot> findCopy(String group) {
@@ -44,10 +76,11 @@ final class CopyStore {
     }
     entry.memory().close();
     entry.expiryTimer().cancel();
+    changeListener.run();
     return entry.snapshot();
   }
 
-  private Result<Empty> storeCopy(GroupCopy copy) {
+  Result<Empty> storeCopy(GroupCopy copy) {
     String group = copy.getGroup();
     removeCopy(group);
     if (!copy.hasSnapshot()) {
@@ -65,6 +98,7 @@ final class CopyStore {
             copy.getSnapshot(),
             context.memory().openChild(sizeBytes),
             context.getEventLoop().schedule(EXPIRY_NANOS, () -> removeCopy(group))));
+    changeListener.run();
     return Result.DONE;
   }
 }

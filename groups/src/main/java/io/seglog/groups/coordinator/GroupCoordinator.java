@@ -19,7 +19,9 @@ import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -42,6 +44,11 @@ public final class GroupCoordinator {
     table = handover.getTable();
     deleter = new GroupDeleter(context, this);
     memberConnections = new MemberConnections(context.memory().getLimitBytes() / 16);
+  }
+
+  /** As {@link GroupHintFile#startPersistence}. Call it before the first request. */
+  public void startPersistence(Disk disk, Host host) {
+    new GroupHintFile(context, table, disk, host).startPersistence();
   }
 
   public MemberConnections getMemberConnections() {

@@ -78,6 +78,10 @@ final class GroupTable {
     return groupsByName.values();
   }
 
+  CopyStore getCopies() {
+    return copies;
+  }
+
   Optional<HostedGroup> findLocalGroup(String name) {
     return Optional.ofNullable(groupsByName.get(name));
   }
@@ -203,7 +207,10 @@ final class GroupTable {
 
   private @Nullable GroupSnapshot takeCopy(String name, GroupRelease release) {
     GroupSnapshot localCopy = copies.removeCopy(name);
-    return localCopy == null && release.hasCopy() ? release.getCopy() : localCopy;
+    return release.hasCopy()
+            && (localCopy == null || CopyStore.isMoreComplete(release.getCopy(), localCopy))
+        ? release.getCopy()
+        : localCopy;
   }
 
   private void restoreGroup(String name, GroupSnapshot snapshot) {
@@ -220,7 +227,8 @@ final class GroupTable {
               settings.getValue(GroupSettings.INITIAL_REBALANCE_DELAY));
     }
     var group =
-        new HostedGroup(context, rpc, factory, name, origin, () -> groupsByName.remove(name));
+        new HostedGroup(
+            context, rpc, copies, factory, name, origin, () -> groupsByName.remove(name));
     groupsByName.put(name, group);
     nextHoldersByName.remove(name);
     if (context.locator().checkLocalCoordinator(name).isFailure()) {

@@ -108,8 +108,12 @@ final class HolderSearch {
           Consumer<Result<GroupRelease>> addCopy =
               later ->
                   callback.accept(
-                      later.map(
-                          value -> release.hasCopy() && !value.hasSnapshot() ? release : value));
+                      later.map(value ->
+                          release.hasCopy()
+                                  && !value.hasSnapshot()
+                                  && !CopyStore.isMoreComplete(value.getCopy(), release.getCopy())
+                              ? release
+                              : value));
           if (release.hasNextHolder()
               && release.getNextHolder().getBrokerId() != localInfo.getBrokerId()
               && retryCount > 0) {

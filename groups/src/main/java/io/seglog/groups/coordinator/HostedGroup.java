@@ -67,6 +67,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   HostedGroup(
       CoordinatorContext context,
       RpcNode rpc,
+      CopyStore copies,
       StateMachineFactory factory,
       String name,
       StateMachineSnapshot origin,
@@ -81,7 +82,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
     instanceIdValidator = new InstanceIdValidator(this);
-    copySender = new CopySender(context, rpc, this);
+    copySender = new CopySender(context, rpc, copies, this);
     activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
     tickTimer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::maintainGroup);
   }
@@ -299,6 +300,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
       discardListener.run();
       tickTimer.cancel();
       pauseDetector.close();
+      copySender.removeOwnCopy();
       memory.close();
       stateMachine.close();
       classicMembership.close();

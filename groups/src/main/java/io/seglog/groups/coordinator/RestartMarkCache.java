@@ -65,6 +65,7 @@ final class RestartMarkCache {
   /** The groups whose replicas must be checked. A timer is pending unless this is empty. */
   private final SequencedSet<String> repairQueue = new LinkedHashSet<>();
 
+  private Runnable changeListener = () -> {};
   private long sizeBytes;
 
   RestartMarkCache(
@@ -125,6 +126,14 @@ final class RestartMarkCache {
     storeMarks(group, tickCountsByName);
   }
 
+  void setChangeListener(Runnable changeListener) {
+    this.changeListener = changeListener;
+  }
+
+  List<GroupRestartMarks> listReplicas() {
+    return entriesByGroup.keySet().stream().map(this::createReplica).toList();
+  }
+
   GroupRestartMarks createReplica(String group) {
     return GroupRestartMarks.newBuilder().setGroup(group).addAllMarks(listMarks(group)).build();
   }
@@ -159,6 +168,7 @@ final class RestartMarkCache {
     while (sizeBytes > maxSizeBytes) {
       removeEntry(entriesByGroup.firstEntry().getKey());
     }
+    changeListener.run();
     return true;
   }
 
