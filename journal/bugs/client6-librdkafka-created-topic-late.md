@@ -17,6 +17,10 @@ No broker can do that for a topic that never existed. Its name reaches the clust
 **Failed attempts:** Version 2.0.2 did not find the recreated topic after those rebalances, in 4 of 4 groups. Closing its connection with each report did not help either.
 Its metadata cache evicts only from the head of its list, so the absence stays cached, and a refresh omits cached topics.
 
+Apache Kafka 4.4.0 has the same delay for a new topic: librdkafka 2.0.2 and 2.14.1 first read it after 285 and 286 s, at offsets 566 and 563. By the library's source, only a join and the periodic
+refresh evaluate the subscription; the refresh after a disconnect does not (`cgrp_update` is false). Matching Metadata requests to members by host and client id was rejected on paper: any
+producer with the default id would rebalance all groups of its host, and each rebalance can make a `latest` member skip records.
+
 **Cost:** Up to 16 lookups per group every 5 s, and two rebalances for a librdkafka group that has dropped the topic on purpose.
 
 **Test:** `GroupTopicChangeTest.tellsLibrdkafkaMemberOfRecreatedTopicThatItOmits` failed without the fix. `tellsLibrdkafkaMemberOfCreatedTopicThatItOmits` is expected to fail.

@@ -12,9 +12,11 @@ That also failed `GroupMoveTest.keepsGroupsThroughRollingRestart` once, on a bus
 background thread invalidates a position that `FetchCollector` is about to set. See [group-handover.md](../group-handover.md) and
 [promise-audit.md](../promise-audit.md).
 
-**Fix:** None yet.
+**Fix:** None in the broker. The Java race also shows on two brokers of Apache Kafka 4.4.0: 30 exceptions in 234 rounds of leader changes of 16 partitions, with `max.poll.records=1` and
+`metadata.max.age.ms=200`. A run with their defaults had none in 222 rounds.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None was built. By `SubscriptionState.validatePosition`, every leader change invalidates a position that has a leader epoch. Advertising an old OffsetForLeaderEpoch skips that only for
+a leader to which the client is connected. Omitting the epochs avoids it, but a consumer without them can skip records of a recreated topic, which is worse. kafka-python's race was not attempted.
 
 **Cost:** None.
 
