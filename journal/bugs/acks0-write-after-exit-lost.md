@@ -15,5 +15,5 @@ between the end of its drain and its exit, when nothing awaited the batches.
 
 **Cost:** None.
 
-**Test:** The run lost none of 276 records with the fix. At one record every 100 ms, the reset after 40 s lost none, with or without it. The simulated network has no resets, so
+**Test:** `ConnectionResetTest` failed without the fix. The run lost none of 276 records with it. At one record every 100 ms, the reset after 40 s lost none, with or without it. The simulated network has no resets, so
 `KafkaForwardingTest.storesLastBatchOfProducerThatIgnoresEndOfStream` stands for the crossing request, and is expected to fail.
