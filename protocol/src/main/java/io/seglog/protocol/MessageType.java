@@ -107,6 +107,7 @@ public enum MessageType {
   STORE_GROUP_COPY(229),
   COORDINATOR_CLASSIC_LEAVE(230),
   STORE_RESTART_MARKS(231),
+  LIST_GROUP_TOPICS(238),
   ;
 
   private static final int FIRST_BROKER_CODE = 100;

@@ -6,12 +6,14 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupCopy;
 import io.seglog.protocol.message.GroupSnapshot;
+import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The copies of groups whose coordinators this broker would succeed. Any of them may be stale. */
@@ -67,6 +69,12 @@ final class CopyStore {
 
   Optional<GroupSnapshot> findCopy(String group) {
     return Optional.ofNullable(entriesByGroup.get(group)).map(Entry::snapshot);
+  }
+
+  Stream<TopicSummary> streamKnownTopics() {
+    return entriesByGroup.values().stream()
+        .flatMap(entry -> entry.snapshot().getTopicsList().stream())
+        .flatMap(topic -> KnownTopics.findSummary(topic).stream());
   }
 
   @Nullable GroupSnapshot removeCopy(String group) {

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupRelease;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
+import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.loop.SharedCallbacks;
 import io.seglog.runtime.metrics.Metrics;
@@ -26,6 +27,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,12 @@ final class GroupTable {
     this.rpc = rpc;
     search = new HolderSearch(context, rpc);
     copies = new CopyStore(context, rpc);
+    rpc.registerMethod(
+        KnownTopics.LIST_GROUP_TOPICS,
+        call ->
+            call.sendResult(
+                Result.ofValue(
+                    KnownTopics.selectPage(context, streamKnownTopics(), call.getRequest()))));
     Metrics metrics = context.shards().environment().metrics();
     metrics.registerGauge(
         "coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
@@ -244,6 +252,12 @@ final class GroupTable {
     } else {
       waiters.add(waiter);
     }
+  }
+
+  private Stream<TopicSummary> streamKnownTopics() {
+    return Stream.concat(
+        listGroups().stream().flatMap(group -> group.getTopics().streamKnownTopics()),
+        copies.streamKnownTopics());
   }
 
   private void suspendRequests(String name, Consumer<Result<Empty>> firstWaiter) {

@@ -412,4 +412,10 @@ final class GroupTopics {
     }
     rangeCountsByName.keySet().stream().filter(topicsByName::containsKey).forEach(names::add);
   }
+
+  Stream<TopicSummary> streamKnownTopics() {
+    return topicsByName.values().stream()
+        .filter(topic -> !topic.isAbsent())
+        .flatMap(topic -> topic.findSummary().stream());
+  }
 }

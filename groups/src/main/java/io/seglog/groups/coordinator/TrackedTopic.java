@@ -19,6 +19,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicSnapshot;
+import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.Cancellable;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,9 @@ final class TrackedTopic {
   private final RejoinTimer rejoinTimer;
   private final EmptyRanges emptyRanges;
   private @Nullable OpenTopic openTopic;
+
+  /** The topic as an earlier coordinator knew it. */
+  private Optional<TopicSummary> inheritedSummary = Optional.empty();
 
   /** Why the last refresh failed, or null if it succeeded. */
   private @Nullable Failure failure;
@@ -230,6 +234,7 @@ final class TrackedTopic {
 
   /** Call this before the first lookup completes. */
   void restoreReadState(TopicSnapshot snapshot) {
+    inheritedSummary = KnownTopics.findSummary(snapshot);
     inheritedTopicId = snapshot.hasReadTopicId() ? snapshot.getReadTopicId() : null;
     emptyRanges.restoreSnapshot(snapshot.getEmptyRanges());
   }
@@ -243,6 +248,14 @@ final class TrackedTopic {
       departureCount++;
       refreshTopic();
     }
+  }
+
+  Optional<TopicSummary> findSummary() {
+    return Optional.ofNullable(openTopic)
+        .map(OpenTopic::topic)
+        .map(topic ->
+            KnownTopics.createSummary(name, topic.topicId().toKey(), topic.partitionCount()))
+        .or(() -> inheritedSummary);
   }
 
   boolean isAbsent() {
