@@ -16,6 +16,7 @@ import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -63,6 +64,7 @@ final class CatalogScan {
   private final EncodedListing listing;
   private final ListedNames previousNames;
   private final ListedNames names = new ListedNames();
+  private final Set<Integer> shardIdsWithHints = new HashSet<>();
   private final Queue<Cursor> waitingCursors = new ArrayDeque<>();
   private final Queue<ReceivedPage> receivedPages = new ArrayDeque<>();
   private final Consumer<CatalogScan> callback;
@@ -282,37 +284,52 @@ final class CatalogScan {
             .filter(shard -> hasRouteHints && shard.getShardId() == cursor.shardId())
             .flatMap(shard -> context.listLiveVoters(shard).stream())
             .toList();
+    ListTopics request =
+        ListTopics.newBuilder()
+            .setShardId(cursor.shardId())
+            .setAfterName(cursor.afterName())
+            .setLimit(PAGE_TOPIC_COUNT)
+            .setRouteLimit(PAGE_ROUTE_COUNT)
+            .build();
+    Consumer<List<TopicSummary>> completeShard =
+        groupTopics -> {
+          for (TopicSummary topic : groupTopics) {
+            addErrorEntry(topic, remainingNames);
+            listing.addTopic(TopicDescriber.describeWithoutLeaders(topic));
+          }
+          names.addNames(cursor.shardId(), List.copyOf(remainingNames));
+          completePage();
+        };
     new ReplicaListing(
             context,
-            topics -> addRouteHints(topics, remainingNames),
+            topics -> addRouteHints(cursor.shardId(), topics, remainingNames),
             () -> {
-              names.addNames(cursor.shardId(), List.copyOf(remainingNames));
-              completePage();
+              if (hasRouteHints && !shardIdsWithHints.contains(cursor.shardId())) {
+                new CoordinatorListing(context).listTopics(request, completeShard);
+              } else {
+                completeShard.accept(List.of());
+              }
             })
-        .listTopics(
-            voters,
-            ListTopics.newBuilder()
-                .setShardId(cursor.shardId())
-                .setAfterName(cursor.afterName())
-                .setLimit(PAGE_TOPIC_COUNT)
-                .setRouteLimit(PAGE_ROUTE_COUNT)
-                .build());
+        .listTopics(voters, request);
   }
 
-  /**
-   * {@code listedNames} are the topics that have an entry with an error. Returns whether more
-   * topics fit.
-   */
-  private boolean addRouteHints(List<TopicSummary> topics, Set<String> listedNames) {
+  /** Returns whether more topics fit. */
+  private boolean addRouteHints(int shardId, List<TopicSummary> topics, Set<String> listedNames) {
     for (TopicSummary topic : topics) {
-      if (listedNames.add(topic.getName())) {
-        listing.addTopic(describeUnavailableTopic(topic.getName()));
-      }
+      shardIdsWithHints.add(shardId);
+      addErrorEntry(topic, listedNames);
       if (topic.getRoutesCount() == topic.getRangeCount()) {
         listing.addTopic(describeSummary(topic));
       }
     }
     return !isOversized();
+  }
+
+  /** {@code listedNames} are the topics that have an entry with an error. */
+  private void addErrorEntry(TopicSummary topic, Set<String> listedNames) {
+    if (listedNames.add(topic.getName())) {
+      listing.addTopic(describeUnavailableTopic(topic.getName()));
+    }
   }
 
   private void completePage() {

@@ -11,7 +11,9 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TopicSummary;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -106,6 +108,23 @@ record TopicDescriber(
     return describePartitions(topic, this::describeLeader);
   }
 
+  /** Describes each partition as offline, with an unknown leader epoch. */
+  static MetadataResponseTopic describeWithoutLeaders(TopicSummary topic) {
+    return describePartitions(
+        TopicInfo.newBuilder()
+            .setName(topic.getName())
+            .setTopicId(topic.getTopicId())
+            .addAllRoutes(Collections.nCopies(topic.getRangeCount(), Route.getDefaultInstance()))
+            .build(),
+        _ -> removeLeader(new MetadataResponsePartition()));
+  }
+
+  private static MetadataResponsePartition removeLeader(MetadataResponsePartition partition) {
+    return partition
+        .setLeaderId(MetadataResponse.NO_LEADER_ID)
+        .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+  }
+
   private static MetadataResponseTopic describePartitions(
       TopicInfo topic, Function<Route, MetadataResponsePartition> routeDescriber) {
     var partitions = new ArrayList<MetadataResponsePartition>(topic.getRoutesCount());
@@ -141,11 +160,6 @@ record TopicDescriber(
         new MetadataResponsePartition()
             .setLeaderId(route.getLeaderId())
             .setLeaderEpoch(route.getEpoch());
-    if (isOffline(route.getLeaderId())) {
-      partition
-          .setLeaderId(MetadataResponse.NO_LEADER_ID)
-          .setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
-    }
-    return partition;
+    return isOffline(route.getLeaderId()) ? removeLeader(partition) : partition;
   }
 }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.RetriableException;
@@ -15,8 +16,6 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * A topic that a listing has without partitions leaves a Java consumer's pattern. Kafka Streams
@@ -90,9 +89,8 @@ class PatternOutageTest {
     assertThat(isConnected(admin)).isTrue();
   }
 
-  /** Only the replicas of a shard are certain to know its topics. */
+  /** The group's coordinator knows the topic. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsTopicInPatternIfNoReplicaAnswers() {
     killBrokers(voterIds);
     boolean isListed = isTopicListedWithPartitions();
@@ -101,7 +99,6 @@ class PatternOutageTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void causesNoFatalStreamsRevocationIfNoReplicaAnswers() {
     killBrokers(voterIds);
 
@@ -113,6 +110,21 @@ class PatternOutageTest {
                   code -> code == Errors.NONE || code.exception() instanceof RetriableException,
                   "NONE or retriable"));
     }
+  }
+
+  @Test
+  void keepsTopicInPatternIfCoordinatorFailsWithAllReplicas() {
+    var failedIds = new ArrayList<>(voterIds);
+    failedIds.add(cluster.getCoordinator().getId());
+    killBrokers(failedIds);
+    assertThat(isTopicListedWithPartitions()).isTrue();
+
+    new ClassicMember(cluster, JAVA, topic).sendHeartbeat();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(isTopicListedWithPartitions())
+        .as("after the successor has loaded the group")
+        .isTrue();
   }
 
   private static boolean isConnected(SimulatedKafkaClient client) {
