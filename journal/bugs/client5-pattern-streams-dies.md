@@ -1,6 +1,6 @@
 # Deleting one topic of a pattern stopped a Kafka Streams job
 
-**Status:** fixed, except in an outage in which no replica of the shard answers. It was a regression from 0.2.
+**Status:** fixed, except if no replica of the shard answers and neither the coordinator nor a copy of the group survives. It was a regression from 0.2.
 
 **Found by:** the model-run client check.
 
@@ -16,8 +16,8 @@ heartbeat gets `REBALANCE_IN_PROGRESS`, so that no fence interrupts the revocati
 **Failed attempts:** None was built. A retryable refusal, as on Kafka, blocks all tasks for 60 s. The coordinator cannot tell a pattern from a list of names, so that would
 bring back [the stall after a recreation](recheck-recreation-stalls-streams.md).
 
-**Cost:** After a recreation, Streams' commits to that name are discarded until its next heartbeat fences it. It processes those records again. A job can still stop in an
-outage in which no replica of the shard answers, because its topics then leave the pattern.
+**Cost:** After a recreation, Streams' commits to that name are discarded until its next heartbeat fences it. It processes those records again.
 
 **Test:** `GroupTopicChangeTest.letsStreamsMemberRevokeDeletedTopic` failed without the fix. The original reproduction passes in both forms.
-`PatternOutageTest.causesNoFatalStreamsRevocationIfNoReplicaAnswers` is expected to fail. It shows the listing and the fatal refusal; the simulator does not run Streams.
+`PatternOutageTest.causesNoFatalStreamsRevocationIfNoReplicaAnswers` failed without the coordinators' listing.
+With all three replicas killed on real brokers, one of five jobs stopped before that fix, with an `IllegalStateException` after the shard's return, and none after. That is one run each.

@@ -29,3 +29,6 @@ handle rejects a response that repeats an affected topic.
 **Test:** `StaleRouteHintTest.givesMarkedRoutesToLibrdkafkaConnectionThatHasProduced`, `givesRoutesToLibrdkafkaProducerThatConnectedBeforeItsFirstSend` and
 `enclosesRoutesInErrorsForCurrentLibrdkafka` failed without the fix. On five real brokers, with a refresh every 3 s, 325 (2.0.2) and 286 (2.14.1) of 443 records
 timed out before, and none after. `givesRoutesToLibrdkafkaProducerOfOneTopic` shows the remaining case, and is expected to fail.
+
+`repeatsNoTopicInDescribeTopicsOfActiveLibrdkafkaProducer` shows the `_BAD_MSG`, and is expected to fail. `rd_kafka_DescribeTopicsResponse_parse` rejects every repeated or unrequested name,
+and the request equals a refresh that forbids creation. Answering it with only the error was built, and producers of 2.14.1 lost their routes. Only the routes would describe a possibly deleted topic.

@@ -1,19 +1,20 @@
 # K17: a Kafka producer with a short timeout recovers slowly
 
-**Status:** open.
+**Status:** fixed for the cause below. A host that lacks the CPU time to answer within the request timeout still fails such a producer.
 
 **Found by:** the project's own journal and test runs.
 
-**Symptom:** 20 s after all brokers had restarted, a producer with a timeout of 1 s still failed 318 of 2,883 appends (audit seed 8306). On a busy host, one
-with a timeout of 3 s also stalled on one range beyond the pause of a shard's majority.
+**Symptom:** 20 s after all brokers had restarted, a producer with a timeout of 1 s still failed 318 of 2,883 appends (audit seed 8306). On four real brokers, it
+failed 10 to 30% of its records for 14 s after such a restart, all in topics with unordered timestamps.
 
-**Cause:** Not established. The first run shared 16 cores at a load of about 60. In eight more restarts of that build, all writers recovered after 2 to 10 s.
-See [promise-audit.md](../promise-audit.md).
+**Cause:** After a batch expires, the producer starts a new epoch. `EpochGuard` compares that epoch's first batch with up to five stored ones, unless its timestamp is newer.
+After the restart, those uncached reads took about 1 s. Their outcome was kept only for that epoch, whose batch had expired by then, so the next epoch started the same reads again.
+Each attempt also delayed the connection's other responses by 100 ms.
 
-**Fix:** None yet.
+**Fix:** `RetainedBatchComparison` keeps a 64-bit fingerprint of each record that it reads, so one late comparison answers every later epoch.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** None. Audit seed 770109 on four cores with 50% steal time was no use as a reproduction: Metadata requests exceeded 500 ms before any fault.
 
-**Cost:** None.
+**Cost:** A collision of fingerprints fails a new batch with `UNKNOWN_SERVER_ERROR`. If the five batches have over 65,536 records, each new first record still needs its own reads.
 
-**Test:** None yet. It needs the real client, and no trigger is known that repeats it. It was not checked again on this release.
+**Test:** `KafkaRenumberingTest.answersLaterEpochsFromSlowComparisonOfExpiredBatch` failed without the fix. In two restarts of the real brokers with it, failures ended within 2 and 6 s of the first acknowledgement.

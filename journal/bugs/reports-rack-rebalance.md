@@ -20,3 +20,6 @@ broker is out of sync, or offline if it is dead, as a stopped replica is on Kafk
 **Test:** `ReplicaRacksTest.reportsSameRacksAfterDrainOfFollower` failed without the fix. `listsStoppedFollowerAsOfflineReplica` and
 `reportsAllRacksForIdlePartitions` cover the other triggers.
 `reportsSameRacksAfterRestartOfFollowerInFourDatacenters` is expected to fail. Twelve rounds of rolls without a fault kept their racks.
+
+With four data centers, the data really moves. Java's `PartitionRackInfo` accepts an added rack only if that broker was listed as offline before. Only a list that ignores the
+segment's placement would stay equal, and rack-aware assignors would then give partitions to consumers that have no replica nearby. That was not built.
