@@ -1,6 +1,6 @@
 # Two partitioned brokers declared a running one lost
 
-**Status:** fixed, except in a partition into equal halves. Neither half can tell that from the loss of the other, for which the command is needed.
+**Status:** fixed.
 
 **Found by:** a model-run reading of the code, as a lead. The simulator confirmed it.
 
@@ -9,9 +9,10 @@
 **Cause:** One witness was enough, and it could be on the same side of the partition.
 
 **Fix:** A majority of the other members that are not lost must be alive and agree. The receiver asks up to four, and counts the rest as its gossip table has them.
+If the target's address is silent, the target counts as a member too, so equal halves both refuse. A refused connection shows that no partition hides it.
 
 **Failed attempts:** The first version also counted dead members that every shard had replaced, so a working cluster that had lost four of seven brokers in turn refused the command.
 
-**Cost:** After the loss of more than half of the brokers at once, `declare-lost` needs added brokers first. A broker that is cut off from a majority can still be declared lost while it runs.
+**Cost:** After the loss of half of the hosts, or more than half of the brokers, at once, `declare-lost` needs added brokers first. A running broker can still be declared lost if it is cut off from a majority, or if a firewall rejects connections to it.
 
-**Test:** `MinorityExclusionTest.refusesExclusionOnTwoPartitionedBrokers` failed without the fix. `refusesExclusionInEvenPartition` is expected to fail.
+**Test:** Both `refuses` cases of `MinorityExclusionTest` failed without the fix.

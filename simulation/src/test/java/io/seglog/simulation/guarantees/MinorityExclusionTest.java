@@ -8,7 +8,6 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The minority side of a partition must not exclude a broker that runs on the other side. */
 class MinorityExclusionTest {
@@ -21,9 +20,6 @@ class MinorityExclusionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each half takes the partition for the loss of the other",
-      withExceptions = AssertionError.class)
   void refusesExclusionInEvenPartition() {
     fixture.decommissionBroker(brokers.get(2));
 
@@ -55,6 +51,19 @@ class MinorityExclusionTest {
     fixture.runSeconds(30);
 
     assertThat(declareLastBrokerLost()).matches(Result::isFailure);
+  }
+
+  @Test
+  void excludesOneOfThreeSilentHostsOnceTwoBrokersAreAdded() {
+    ClusterFixture.setPaused(brokers.subList(2, 5), true);
+    fixture.cluster.addBroker();
+    fixture.runSeconds(30);
+    assertThat(declareLastBrokerLost()).matches(Result::isFailure);
+
+    fixture.cluster.addBroker();
+    fixture.runSeconds(30);
+
+    assertThat(declareLastBrokerLost()).matches(Result::isSuccess);
   }
 
   @Test
