@@ -25,10 +25,16 @@ import java.util.stream.Stream;
  * Verifies that no broker runs on a data directory before {@code declare-lost} excludes it. The
  * local table is insufficient, because an isolated broker considers every other one dead. So does
  * the minority side of a partition, and the verdict therefore needs a majority of the other
- * members.
+ * members. The broker itself counts against the verdict if its host does not respond.
  */
 record LossVerifier(MembershipService membership, BrokerCaller caller) {
   private static final int MAX_WITNESS_COUNT = 4;
+
+  private record Reply(int brokerId, Result<DescribeClusterResponse> view) {
+    boolean isFromHost() {
+      return view.isSuccess() || view.hasErrorCode(ErrorCode.CONNECTION_REFUSED);
+    }
+  }
 
   /** Each failure is retryable, because gossip may not have noticed the fault yet. */
   void verifyLoss(BrokerIdentity storage, Consumer<Result<Empty>> callback) {
@@ -47,19 +53,32 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
     // With the local broker, half of the peers are a majority. Gossip vouches for unasked ones.
     long unaskedLiveCount =
         peers.stream().filter(peer -> isAlive(peer) && !witnesses.contains(peer)).count();
-    long minPeerCount = Math.ceilDiv(peers.size() - countReplacedPeers(peers), 2);
-    long minViewCount = peers.isEmpty() ? 0 : Math.max(1, minPeerCount - unaskedLiveCount);
+    long peerCount = peers.size() - countReplacedPeers(peers);
     var request =
         DescribeClusterRequest.newBuilder().addBrokerIds(brokerId).setOmitShards(true).build();
-    FanOut.<Member, Result<DescribeClusterResponse>>collectValues(
+    FanOut.<Member, Reply>collectValues(
         Stream.concat(Stream.ofNullable(member), witnesses.stream())
             .filter(receiver -> !caller.isLocal(receiver.getBrokerId()))
             .toList(),
         (receiver, done) ->
-            caller.callLastAddress(receiver, ClientMethods.DESCRIBE_CLUSTER, request, done),
-        results -> {
+            caller.callLastAddress(
+                receiver,
+                ClientMethods.DESCRIBE_CLUSTER,
+                request,
+                result -> done.accept(new Reply(receiver.getBrokerId(), result))),
+        replies -> {
+          boolean mayBePartitioned =
+              replies.stream()
+                  .anyMatch(reply -> reply.brokerId() == brokerId && !reply.isFromHost());
+          long minPeerCount = Math.ceilDiv(peerCount + (mayBePartitioned ? 1 : 0), 2);
+          long minViewCount =
+              peers.isEmpty() ? minPeerCount : Math.max(1, minPeerCount - unaskedLiveCount);
           List<DescribeClusterResponse> views =
-              results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
+              replies.stream()
+                  .map(Reply::view)
+                  .filter(Result::isSuccess)
+                  .map(Result::getValue)
+                  .toList();
           callback.accept(checkViews(storage, views, minViewCount));
         });
   }
@@ -139,7 +158,9 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
   /** A failed Raft journal, and any failure in an earlier release, only refuse segments. */
   private static boolean isDiskDown(BrokerLoad load) {
     return load.getStorageDown()
-        || (load.getRefusesSegments() && !load.getDiskFull() && !load.getMemoryExhausted());
+        || (load.getRefusesSegments()
+            && !load.getDiskFull()
+            && !load.getMemoryExhausted());
   }
 
   private static Result<Empty> createRunningResult(int brokerId) {
