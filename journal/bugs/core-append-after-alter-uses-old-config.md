@@ -1,6 +1,6 @@
 # An append after an acknowledged alter is checked against the old config
 
-**Status:** fixed.
+**Status:** fixed, unless gossip reports both the leader and a follower as dead. The shard cannot tell their partition from their failure. Waiting would fail alters during a range's outage, and a lease on the config would stop appends during a shard's outage.
 
 **Found by:** the model-run core check.
 
@@ -15,7 +15,7 @@ failure, so that it holds up no other operation, and its retry finds the confirm
 
 **Failed attempts:** None. Rejected on paper: waiting for the leaders' reads, which a range ignores while it rolls.
 
-**Cost:** One more round trip for each config change, and seconds while a link is down or gossip has not yet noticed a failure. A leader that gossip suspects is not awaited, and one of
+**Cost:** One more round trip for each config change. A suspected leader is awaited, and a dead one until its segment is recovered, which takes seconds. One of
 an earlier release answers before it reads the config. `RangeChangeNotice` and `RangeState` have new fields, which earlier releases ignore.
 
-**Test:** Two cases of `SendAfterAlterTest` failed without the fix. The original reproduction now passes.
+**Test:** Three cases of `SendAfterAlterTest` failed without the fix. The original reproduction now passes.

@@ -109,7 +109,7 @@ public final class BrokerRelay {
   }
 
   /** Ends the use of a relay if {@code target} answers directly, and otherwise tries one relay. */
-  private void probeLink(Endpoint target) {
+  public void probeLink(Endpoint target) {
     int targetId = target.brokerId();
     Member member = membership.findMember(targetId);
     if (member == null || member.isDead() || !probedTargetIds.add(targetId)) {

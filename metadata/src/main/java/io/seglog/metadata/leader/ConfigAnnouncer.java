@@ -9,13 +9,13 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.RangeChangeNotice;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +27,8 @@ import java.util.function.Consumer;
 
 /**
  * Delays the success of an alter until the leaders of the topic's active segments apply its config.
- * Any later segment gets the config with its opening. A leader that gossip suspects is not awaited.
+ * Any later segment gets the config with its opening. A dead leader is awaited until the recovery
+ * of its segment, unless that lacks a follower too.
  */
 final class ConfigAnnouncer {
   /** The requester retries, and the retry finds the confirmations that have arrived meanwhile. */
@@ -38,6 +39,9 @@ final class ConfigAnnouncer {
 
   /** Short, because the other operations of the same shard request wait as well. */
   private static final long REPLY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** An unanswered notice is repeated after this time, because a relay may be known by then. */
+  private static final long RESEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -67,7 +71,7 @@ final class ConfigAnnouncer {
     for (int index = 0; index < topic.getRangeCount(); index++) {
       Range range = topic.getRange(index);
       Member leader = range.isIdle() ? null : context.membership().findMember(range.getLeaderId());
-      if (leader != null && leader.liveness() == Liveness.ALIVE) {
+      if (leader != null && (!leader.isDead() || canRecoverSegment(range))) {
         RangeId rangeId = topic.getId().getRangeId(index);
         noticesByEndpoint
             .computeIfAbsent(
@@ -82,11 +86,17 @@ final class ConfigAnnouncer {
     return noticesByEndpoint;
   }
 
+  private boolean canRecoverSegment(Range range) {
+    return range.findActiveSegment().orElseThrow().getReplicasList().stream()
+        .skip(1)
+        .allMatch(context.replicaClassifier()::isReadable);
+  }
+
   /** The confirmations of one alter, over all its attempts. */
   private final class Announcement {
     private final RequestKey key;
     private final Cancellable expiryTimer;
-    private final Set<Endpoint> calledEndpoints = new HashSet<>();
+    private final Map<Endpoint, Long> sendNanosByEndpoint = new HashMap<>();
     private final Set<Endpoint> confirmedEndpoints = new HashSet<>();
     private final List<Consumer<Result<Empty>>> callbacks = new ArrayList<>();
     private Set<Endpoint> requiredEndpoints = Set.of();
@@ -105,16 +115,26 @@ final class ConfigAnnouncer {
       }
       callbacks.add(callback);
       requiredEndpoints = Set.copyOf(noticesByEndpoint.keySet());
-      noticesByEndpoint.forEach((endpoint, notice) -> {
-        if (calledEndpoints.add(endpoint)) {
-          context.callReplica(
-              endpoint,
-              ReplicaMethods.RANGE_CHANGE,
-              notice.build(),
-              result -> handleAnswer(endpoint, result));
-        }
-      });
+      noticesByEndpoint.forEach(this::sendNoticeIfDue);
       completeIfConfirmed();
+    }
+
+    private void sendNoticeIfDue(Endpoint endpoint, RangeChangeNotice.Builder notice) {
+      long nowNanos = context.rpc().getEnvironment().clock().getNanoTime();
+      Long sendNanos = sendNanosByEndpoint.get(endpoint);
+      if (confirmedEndpoints.contains(endpoint)
+          || (sendNanos != null && nowNanos - sendNanos < RESEND_INTERVAL_NANOS)) {
+        return;
+      }
+      if (sendNanos != null) {
+        context.relay().probeLink(endpoint);
+      }
+      sendNanosByEndpoint.put(endpoint, nowNanos);
+      context.callReplica(
+          endpoint,
+          ReplicaMethods.RANGE_CHANGE,
+          notice.build(),
+          result -> handleAnswer(endpoint, result));
     }
 
     private void handleAnswer(Endpoint endpoint, Result<Empty> result) {
@@ -122,7 +142,7 @@ final class ConfigAnnouncer {
         confirmedEndpoints.add(endpoint);
         completeIfConfirmed();
       } else {
-        calledEndpoints.remove(endpoint);
+        sendNanosByEndpoint.remove(endpoint);
       }
     }
 

@@ -113,7 +113,7 @@ public final class Range {
     return hasCompactionState() || (chain != null && chain.hasAnyGap());
   }
 
-  Optional<SegmentInfo> findActiveSegment() {
+  public Optional<SegmentInfo> findActiveSegment() {
     return Optional.ofNullable(activeSegment)
         .map(segment -> segment.toInfo(epoch, getSealedEndOffset()));
   }

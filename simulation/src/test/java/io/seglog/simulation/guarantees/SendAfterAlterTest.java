@@ -3,11 +3,15 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.Clock;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -66,6 +70,49 @@ class SendAfterAlterTest {
     fixture.awaitAppends();
 
     assertThat(fixture.appendFailures).as("refusals by the new limit").isNotEmpty();
+  }
+
+  @Test
+  void acknowledgesAlterWithinKafkaTimeoutAfterLinkIsCut() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    fixture.blockLink(
+        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow(),
+        fixture.listActiveReplicas().getFirst());
+    Clock clock = fixture.client.getEnvironment().clock();
+    long startNanos = clock.getNanoTime();
+
+    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+
+    assertThat(Duration.ofNanos(clock.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(4500));
+  }
+
+  @Test
+  void acknowledgesAlterOnlyAfterSuspectedLeaderHasResumed() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    List<SimulatedBroker> pausedBrokers = fixture.listActiveReplicas().subList(0, 2);
+    var membership =
+        fixture
+            .cluster
+            .findBroker(fixture.getShard(0).getLeaderId())
+            .orElseThrow()
+            .findInstance()
+            .orElseThrow()
+            .controlLoop()
+            .membership();
+    ClusterFixture.setPaused(pausedBrokers, true);
+    while (membership.findMember(pausedBrokers.getFirst().getId()).liveness() == Liveness.ALIVE) {
+      fixture.simulator.runFor(Duration.ofMillis(10));
+    }
+    var results = new ArrayList<Result<TopicInfo>>();
+
+    fixture.admin.alterTopic(TOPIC, 0, Map.of("max.message.bytes", "100"), Set.of(), results::add);
+    fixture.simulator.runFor(Duration.ofMillis(200));
+    assertThat(results).isEmpty();
+
+    ClusterFixture.setPaused(pausedBrokers, false);
+    fixture.runSeconds(3);
+    assertThat(results).singleElement().matches(Result::isSuccess);
   }
 
   @Test
