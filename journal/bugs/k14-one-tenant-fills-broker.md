@@ -1,6 +1,6 @@
 # K14: one tenant's topics or connections can fill a broker
 
-**Status:** fixed for the topics of one name prefix; open for connections and native requests.
+**Status:** fixed for the topics of one name prefix, and for a principal's connections and native requests; open for many prefixes. Topics have no owner, so a shard cannot tell one tenant with many prefixes from many tenants.
 
 **Found by:** the project's own journal (memory-limits.md).
 
@@ -15,4 +15,7 @@ The leader proposes a larger prefix's command in a batch with a lower `max_range
 
 **Cost:** Large prefixes get 15/16 of a shard. A principal that may use many prefixes, or names without a separator, can still fill it, and so can one wide topic of a small prefix.
 
-**Test:** `SharedCapacityTest.admitsFirstTopicOfTenantAfterAnotherHasFilledShards` failed without the fix. `TopicMemoryTest` covers pipelined creates.
+**Fix for principals:** Native requests count toward the principal's account in `request.memory.bytes`, which holds at most three quarters of it; a larger request is invalid. `ConnectionLimiter.checkReserve` keeps the last sixteenth of the
+connections for principals that have few. Without security, a broker cannot tell tenants apart.
+
+**Test:** `SharedCapacityTest.admitsFirstTopicOfTenantAfterAnotherHasFilledShards` and the two `admits` cases of `PeerSessionTest` failed without the fixes. `TopicMemoryTest` covers pipelined creates.

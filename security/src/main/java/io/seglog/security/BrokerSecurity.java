@@ -10,6 +10,7 @@ import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.tls.TlsPolicy;
 import io.seglog.security.policy.Grant;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class BrokerSecurity implements TlsPolicy {
   private final Map<String, Principal> principalsByName = new HashMap<>();
   private final SharedTopicNames topicNames = new SharedTopicNames();
   private final Set<PeerSession> sessions = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ConnectionLimiter connectionLimiter;
 
   /** Reads the files in {@code path}, which blocks. */
   public BrokerSecurity(Path path, String advertisedHost, Clock clock, Metrics metrics)
@@ -97,10 +99,18 @@ public final class BrokerSecurity implements TlsPolicy {
     return directory.rules().getValue().listTopicWriteGrants();
   }
 
-  /** Registers a client's connection, unless its principal has reached the connection quota. */
+  public void setConnectionLimiter(ConnectionLimiter connectionLimiter) {
+    this.connectionLimiter = connectionLimiter;
+  }
+
+  /** Registers a client's connection, unless its principal has too many. */
   public Result<PeerSession> openClientSession(Login login) {
     Principal principal = getPrincipal(login);
-    Failure refusal = principal.addConnection();
+    ConnectionLimiter limiter = connectionLimiter;
+    Failure refusal = limiter == null ? null : limiter.checkReserve(principal.getConnectionCount());
+    if (refusal == null) {
+      refusal = principal.addConnection();
+    }
     return refusal != null
         ? Result.ofFailure(refusal)
         : Result.ofValue(registerSession(login, principal));

@@ -141,6 +141,9 @@ final class BrokerStartup {
             settings.getValue(BrokerSettings.MAX_CONNECTIONS),
             control.membership()::isMemoryExhausted,
             controlEnvironment.metrics());
+    if (context.security() != null) {
+      context.security().setConnectionLimiter(limiter);
+    }
     var broker =
         new Broker(
             context, control, dataLoops, createKafkaListener(context, control, dataLoops, limiter));

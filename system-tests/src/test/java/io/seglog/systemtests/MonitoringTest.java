@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.cli.launcher.Ports;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +43,28 @@ class MonitoringTest {
     assertThat(fetchPage(getUrl("/api/segments?name=clicks&range=x"))).startsWith("400");
     assertThat(fetchPage(getUrl("/api/segments?name=clicks&range=7"))).startsWith("404");
     assertThat(fetchPage(getUrl("/HttpListener.class"))).startsWith("404");
+  }
+
+  @Test
+  void answersHealthCheckWhileManyClientsKeepConnectionsAlive() throws IOException {
+    var sockets = new ArrayList<Socket>();
+    URI uri = URI.create(getUrl("/healthz"));
+    try {
+      while (sockets.size() < 128) {
+        sockets.add(new Socket(uri.getHost(), uri.getPort()));
+        sockets
+            .getLast()
+            .getOutputStream()
+            .write("GET /healthz HTTP/1.1\r\nHost: test\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+        assertThat(sockets.getLast().getInputStream().read()).isPositive();
+      }
+
+      assertThat(fetchPage(uri.toString())).isEqualTo("200 ok\n");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   @Test

@@ -2,7 +2,9 @@ package io.seglog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnknownFieldSet;
 import io.seglog.cli.launcher.Ports;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
@@ -15,6 +17,7 @@ import io.seglog.protocol.message.PingResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.rpc.Endpoint;
@@ -45,7 +48,8 @@ import org.junit.jupiter.api.io.TempDir;
 class PeerSessionTest {
   private final SystemHost host = new SystemHost(Throwable::printStackTrace);
   private final Address address = new Address(Ports.HOST, Ports.findFreeBasePort(1));
-  private final ConnectionLimiter limiter = new ConnectionLimiter(1, () -> false, new Metrics());
+  private final MemoryBudget requestMemory = new MemoryBudget(100_000);
+  private ConnectionLimiter limiter = new ConnectionLimiter(1, () -> false, new Metrics());
   private SecurityFiles callerFiles;
   private SecurityFiles serverFiles;
   private String callerAuthority;
@@ -96,6 +100,67 @@ class PeerSessionTest {
     serverFiles.appendLines("access.conf", "quota single connections=2");
     Path certificate = callerFiles.issueCertificate("client", "single");
     startNodes(_ -> {});
+    useClientCertificate(certificate);
+    assertThat(limiter.admitClient()).isNull();
+    for (int count = 0; count < 3; count++) {
+      assertThat(sendPing(Hello.getDefaultInstance()).join().getFailure().getCode())
+          .isEqualTo(ErrorCode.OVERLOADED);
+    }
+    limiter.releaseClient();
+
+    assertThat(sendPing(Hello.getDefaultInstance()).join()).matches(Result::isSuccess);
+  }
+
+  @Test
+  void admitsAnotherPrincipalAfterOneHasOpenedAllConnections() throws IOException {
+    Path otherCertificate = startWithTwoPrincipals();
+    while (sendPing(Hello.getDefaultInstance()).join().isSuccess()) {}
+
+    useClientCertificate(otherCertificate);
+
+    assertThat(sendPing(Hello.getDefaultInstance()).join()).matches(Result::isSuccess);
+  }
+
+  @Test
+  void admitsRequestOfAnotherPrincipalAfterOneHasReservedAllMemory() throws IOException {
+    Path otherCertificate = startWithTwoPrincipals();
+    var request = ReadSegmentRequest.newBuilder().setUnknownFields(createPadding(5000)).build();
+    // An admitted read waits for its topic's name, so only a refused one completes.
+    var refusal = new CompletableFuture<Result<Empty>>();
+    for (int count = 0; count < 12; count++) {
+      var _ =
+          sendRequest(ClientMethods.READ_SEGMENT, request, Hello.getDefaultInstance())
+              .thenAccept(refusal::complete);
+    }
+    assertThat(refusal)
+        .succeedsWithin(Duration.ofSeconds(30))
+        .matches(result -> result.hasErrorCode(ErrorCode.OVERLOADED));
+
+    useClientCertificate(otherCertificate);
+
+    Empty ping = Empty.newBuilder().setUnknownFields(createPadding(6000)).build();
+    assertThat(sendRequest(ClientMethods.PING, ping, Hello.getDefaultInstance()).join())
+        .matches(Result::isSuccess);
+  }
+
+  private static UnknownFieldSet createPadding(int sizeBytes) {
+    var field =
+        UnknownFieldSet.Field.newBuilder()
+            .addLengthDelimited(ByteString.copyFrom(new byte[sizeBytes]))
+            .build();
+    return UnknownFieldSet.newBuilder().addField(1000, field).build();
+  }
+
+  /** Calls as one principal, and returns the certificate of the other. */
+  private Path startWithTwoPrincipals() throws IOException {
+    limiter = new ConnectionLimiter(32, () -> false, new Metrics());
+    serverFiles.appendLines("users.conf", "first certificate\nsecond certificate");
+    startNodes(_ -> {});
+    useClientCertificate(callerFiles.issueCertificate("client", "first"));
+    return callerFiles.issueCertificate("client", "second");
+  }
+
+  private void useClientCertificate(Path certificate) throws IOException {
     var context =
         Certificates.createClientContext(
             Certificates.readCertificates(callerFiles.getFile("ca.pem")),
@@ -109,14 +174,6 @@ class PeerSessionTest {
             plain.network().withTls(() -> context),
             plain.allocator(),
             plain.metrics());
-    assertThat(limiter.admitClient()).isNull();
-    for (int count = 0; count < 3; count++) {
-      assertThat(sendPing(Hello.getDefaultInstance()).join().getFailure().getCode())
-          .isEqualTo(ErrorCode.OVERLOADED);
-    }
-    limiter.releaseClient();
-
-    assertThat(sendPing(Hello.getDefaultInstance()).join()).matches(Result::isSuccess);
   }
 
   private void startNodes(Consumer<RpcCall<ReadSegmentRequest, Empty>> readHandler)
@@ -130,10 +187,12 @@ class PeerSessionTest {
 
     Environment plainServer = host.createEnvironment("server");
     BrokerSecurity security = readSecurity(serverFiles, plainServer);
+    security.setConnectionLimiter(limiter);
     Environment server = security.secureEnvironment(plainServer);
     CompletableFuture.runAsync(
             () -> {
               var node = new RpcNode(server, Hello.getDefaultInstance());
+              node.setRequestMemory(requestMemory);
               node.registerMethod(ClientMethods.READ_SEGMENT, readHandler);
               var names = List.of(new TopicNameCache((_, _, _) -> {}));
               var acceptor =

@@ -18,6 +18,11 @@ import org.junit.jupiter.api.Test;
 class TopicIdChoiceTest {
   private static final class PermissiveGuard implements ChannelGuard {
     @Override
+    public String getPrincipalName() {
+      return "test";
+    }
+
+    @Override
     public void admitCall(MessageType type, RpcCall<?, ?> call, Runnable handler) {
       handler.run();
     }

@@ -70,6 +70,11 @@ public final class MemoryBudget {
       return sizeBytes;
     }
 
+    /** Returns the size that {@link #tryGrow} can reach in an otherwise unused budget. */
+    public long getMaxSizeBytes() {
+      return (long) (limitBytes * defaultThreshold.accountFraction());
+    }
+
     /** Adds {@code addedBytes}, or returns false if the budget or the account lacks them. */
     public boolean tryGrow(long addedBytes) {
       return tryGrowWithin(addedBytes, defaultThreshold);

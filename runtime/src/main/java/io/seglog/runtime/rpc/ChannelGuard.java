@@ -13,6 +13,8 @@ public interface ChannelGuard {
     void startRead(int maxBytes, IntConsumer onSent);
   }
 
+  String getPrincipalName();
+
   /** Either answers {@code call} or runs {@code handler}. Its attachment may be invalid by then. */
   void admitCall(MessageType type, RpcCall<?, ?> call, Runnable handler);
 

@@ -35,9 +35,13 @@ final class RequestAdmission {
       return null;
     }
     String message =
-        "the request needs heapBytes=%d, and reservedBytes=%d of request.memory.bytes=%d are in use"
-            .formatted(heapBytes, budget.getReservedBytes(), budget.getLimitBytes());
-    return heapBytes > budget.getLimitBytes()
+        "the request needs heapBytes=%d, and reservedBytes=%d of request.memory.bytes=%d are in use, of which one principal may hold %d"
+            .formatted(
+                heapBytes,
+                budget.getReservedBytes(),
+                budget.getLimitBytes(),
+                reservation.getMaxSizeBytes());
+    return heapBytes > reservation.getMaxSizeBytes()
         ? Failures.create(ErrorCode.INVALID_REQUEST, message)
         : Failures.createOverloaded(message, RETRY_DELAY_MILLIS);
   }

@@ -117,7 +117,11 @@ public final class RpcNode {
         dispatchers,
         method.type(),
         (channel, header, payload) -> {
-          MemoryBudget.Reservation reservation = requestMemory.openReservation();
+          ChannelGuard guard = channel.getGuard();
+          MemoryBudget.Reservation reservation =
+              guard == null
+                  ? requestMemory.openReservation()
+                  : requestMemory.getAccount(guard.getPrincipalName()).openReservation();
           Failure refusal =
               channel.getPeerBroker() == null
                   ? RequestAdmission.reserveHeap(
@@ -130,7 +134,6 @@ public final class RpcNode {
           try {
             Q request = Frames.readMessage(payload, method.requestParser());
             var call = new RpcCall<Q, R>(channel, header, request, payload, reservation);
-            ChannelGuard guard = channel.getGuard();
             if (guard == null) {
               handler.accept(call);
             } else {

@@ -40,6 +40,9 @@ public final class HttpListener {
       Map.of(
           "jdk.httpserver.maxConnections",
           "128",
+          // Connections that clients keep alive must leave room for health checks.
+          "sun.net.httpserver.maxIdleConnections",
+          "32",
           "sun.net.httpserver.maxReqTime",
           "10",
           "sun.net.httpserver.maxRspTime",

@@ -56,6 +56,11 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
   }
 
   @Override
+  public String getPrincipalName() {
+    return authorizer.getPrincipal().getName();
+  }
+
+  @Override
   public void admitCall(MessageType type, RpcCall<?, ?> call, Runnable handler) {
     Consumer<Result<Empty>> callback =
         result -> {
