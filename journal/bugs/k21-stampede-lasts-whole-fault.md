@@ -1,6 +1,6 @@
 # K21: a stampede can last as long as its fault
 
-**Status:** open.
+**Status:** open; no fix exists while two of three replicas commit an append.
 
 **Found by:** the project's own journal and test runs.
 
@@ -10,9 +10,9 @@ hot segment, clients appended again only after the fault of 10 s.
 **Cause:** A segment cannot be recovered without both of its followers, so this double failure waits for one of the brokers by design. The pings of 10,000
 waiting clients also keep the surviving replica busy. The scenario avoids the layout by drawing its topic again. See [shard-relays.md](../shard-relays.md).
 
-**Fix:** None yet.
+**Fix:** None is safe. The two paused replicas are a commit quorum. The third cannot tell their pause from a partition in which they acknowledge appends, so any seal without one of them can lose acknowledged records.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** Rejected on paper: committing on all three replicas makes every slow follower a stall. Keeping replicas off the shard's leader changes only which pair stalls a range, and is impossible on three brokers.
 
 **Cost:** None.
 

@@ -1,6 +1,6 @@
 # One damaged journal block made all of a broker's shard replicas incomplete
 
-**Status:** fixed, unless no intact log is as up to date as the damaged ones were
+**Status:** fixed, unless an entry has no intact copy or no summary survives
 
 **Found by:** the project's journal (raft.md).
 
@@ -23,10 +23,13 @@ Rejected on paper: raising the vote floor to the log's end. A damaged former lea
 **Open:** With damage on half of its voters, a shard still stays down in these cases.
 
 - Every copy of an entry is damaged. No election is safe then.
-- The intact voter lags, and the entries that it lacks follow the damaged blocks. The replay discards those. Using them needs a transfer of entries between voters without a leader, which was not built.
-- The damage includes the journal's header, its last block or consecutive blocks, or 0.2 wrote the journal. No summary exists then.
+- No summary follows the damage: 0.2 wrote the journal, the trailer is damaged too, or consecutive blocks near the end are damaged on a broker with over 32 shards. The voter cannot prove its term and vote then.
 
-**Cost:** A hard state and its summary in each record, an estimated 100 bytes. Earlier releases ignore the new fields, so the version is unchanged.
+**Second fix:** A replay keeps the entries after the damage as fragments. Without a leader, `LogFetcher` copies the gap from a more up-to-date log, and attaches a fragment at a shared position, which proves equal prefixes.
+Cumulative summaries in each block and after the end marker cover consecutive blocks and the last one. The marker's checksum replaces a damaged header's salt.
+Rejected on paper: a second journal file, which doubles the writes and shares the disk's faults.
 
-**Test:** The two `recovers` tests of `JournalDamageTest` fail without the fix. `DamagedLogTest` has the rules, and an expected failure for the second open case.
-`RaftSimulationTest.staysSafeWhenAnyMembersLoseEntries` passed 10,000 seeds. Three real brokers, two of them with an overwritten block of the only shard, became ready and served all records.
+**Cost:** A hard state and its summary in each record, an estimated 100 bytes. Up to an estimated 2 KiB of cumulative summaries per block and end marker, mostly in sector padding. Earlier releases ignore the new fields and messages, so the version is unchanged.
+
+**Test:** The `recovers` tests of `JournalDamageTest` fail without the fixes. `DamagedLogTest` has the rules, and `RaftSimulationTest.staysSafeWhenAnyMembersLoseEntries` checks safety.
+`electsNoLeaderWithoutEntryThatDamagedVoterKnewAsCommitted` now damages the committed entry itself. Its former damage is repairable, as `recoversCommitsThatOnlyDamagedVoterHas` shows.

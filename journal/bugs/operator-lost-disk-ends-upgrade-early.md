@@ -17,6 +17,7 @@ Shards report their command version, and a broker of 0.3 lists each live member 
 - The commit "Refuse brokers of 0.2 once no member runs it" refused their synchronization, datagrams and registration once the local member table had no member of 0.2.
   A refused broker then [led shards](native-refused-broker-leads-shards.md), a removed one [kept running](native-removed-old-broker-keeps-running.md), and
   [restarts](native-restart-admits-refused-broker.md) or a partition still admitted one. The first two fail appends, which is worse than this bug.
+- Rejected on paper: making the process of 0.2 exit through gossip. It exits for a lost directory or a duplicate id, and its message would tell the operator to empty an intact directory or change the id.
 - Rejected on paper: letting a lost member hold back the version. One that never returns would disable the checks of 0.3 until its decommission.
 
 **Cost:** None.

@@ -111,6 +111,7 @@ class DamagedLogTest {
   void replacesDamagedSnapshotsWithThatOfLaggingVoter() {
     group.commitCommands('A', "ABC", 200);
     group.commitCommands('A', "AB", 2);
+    group.listMembers("ABC").forEach(TestMember::restartNode);
     group
         .listMembers("AB")
         .forEach(member -> member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY)));
