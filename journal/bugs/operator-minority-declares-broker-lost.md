@@ -13,6 +13,6 @@ If the target's address is silent, the target counts as a member too, so equal h
 
 **Failed attempts:** The first version also counted dead members that every shard had replaced, so a working cluster that had lost four of seven brokers in turn refused the command.
 
-**Cost:** After the loss of half of the hosts, or more than half of the brokers, at once, `declare-lost` needs added brokers first. A running broker can still be declared lost if it is cut off from a majority, or if a firewall rejects connections to it.
+**Cost:** After the loss of half of the hosts, or more than half of the brokers, at once, `declare-lost` needs added brokers first. A running broker can still be declared lost if it is cut off from a majority, from a side on which every shard works without it, or if a firewall rejects connections to it.
 
 **Test:** Both `refuses` cases of `MinorityExclusionTest` failed without the fix.

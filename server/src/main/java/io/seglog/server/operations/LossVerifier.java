@@ -54,6 +54,10 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
     long unaskedLiveCount =
         peers.stream().filter(peer -> isAlive(peer) && !witnesses.contains(peer)).count();
     long peerCount = peers.size() - countReplacedPeers(peers);
+    boolean isVoter =
+        membership.getShardMap().listShards().stream()
+            .anyMatch(shard -> shard.getVoterIdsList().contains(brokerId));
+    long peerCountWithTarget = 1 + (isVoter ? peers.size() : peerCount);
     var request =
         DescribeClusterRequest.newBuilder().addBrokerIds(brokerId).setOmitShards(true).build();
     FanOut.<Member, Reply>collectValues(
@@ -70,7 +74,7 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
           boolean mayBePartitioned =
               replies.stream()
                   .anyMatch(reply -> reply.brokerId() == brokerId && !reply.isFromHost());
-          long minPeerCount = Math.ceilDiv(peerCount + (mayBePartitioned ? 1 : 0), 2);
+          long minPeerCount = Math.ceilDiv(mayBePartitioned ? peerCountWithTarget : peerCount, 2);
           long minViewCount =
               peers.isEmpty() ? minPeerCount : Math.max(1, minPeerCount - unaskedLiveCount);
           List<DescribeClusterResponse> views =

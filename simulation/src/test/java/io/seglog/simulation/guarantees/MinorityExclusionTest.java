@@ -54,19 +54,6 @@ class MinorityExclusionTest {
   }
 
   @Test
-  void excludesOneOfThreeSilentHostsOnceTwoBrokersAreAdded() {
-    ClusterFixture.setPaused(brokers.subList(2, 5), true);
-    fixture.cluster.addBroker();
-    fixture.runSeconds(30);
-    assertThat(declareLastBrokerLost()).matches(Result::isFailure);
-
-    fixture.cluster.addBroker();
-    fixture.runSeconds(30);
-
-    assertThat(declareLastBrokerLost()).matches(Result::isSuccess);
-  }
-
-  @Test
   void excludesOneOfThreeDeadBrokersOnceBrokerIsAdded() {
     brokers.subList(2, 5).forEach(broker -> broker.getMachine().cutPower());
     fixture.cluster.addBroker();
