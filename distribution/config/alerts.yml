@@ -36,7 +36,7 @@ groups:
         expr: seglog_refuses_segments == 1
         for: 2m
         labels: {severity: critical}
-        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, hung or failed."}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full, hung or failed, or the broker accepts no new connections."}
       - alert: SeglogDataDamaged
         expr: seglog_storage_damaged_segments_total + seglog_raft_damaged_files_total > 0
         labels: {severity: warning}

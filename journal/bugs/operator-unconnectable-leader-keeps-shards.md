@@ -1,6 +1,6 @@
 # A broker that accepts no new connections keeps its shards, which become unavailable
 
-**Status:** fixed for shards and status; open for the broker's ranges
+**Status:** fixed, unless the broker can still connect to itself
 
 **Found by:** the model-run operator check, with an expired certificate on one of three brokers, and with its SYN packets dropped on an unsecured cluster.
 
@@ -15,7 +15,10 @@ through `LeaderDetour`. A transfer of leadership was rejected, because it cannot
 
 **Cost:** Until a new connection succeeds, requests can delay Raft's heartbeats. Each status request opens up to 64 connections, so a larger cluster needs several requests for all brokers.
 
-**Limit:** The broker keeps its active segments and can get new ranges, which a client without a connection to it cannot use until the operator repairs or stops it.
+**Fix for ranges:** `ListenerProbe` connects to the broker's own address every 10 s. After three failures, the broker refuses segments, and so hands over its ranges. It does so only while most live brokers are usable,
+because certificates can expire together. On three brokers, new segments then have two replicas.
+
+**Limit:** A firewall that exempts the broker's own connections defeats the probe, and the broker then keeps its ranges. It always keeps its consumer groups.
 With dropped SYN packets, a voter switches only after one connect timeout of 3 s. A lookup or status request in that time can still report the shard as unavailable.
 
-**Test:** `UnconnectableBrokerTest`. Its `servesActiveRangeToNewClient` shows the limit, and is expected to fail.
+**Test:** `UnconnectableBrokerTest`. Its `servesActiveRangeToNewClient` failed without the probe.

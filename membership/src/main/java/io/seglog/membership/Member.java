@@ -33,8 +33,17 @@ public record Member(
         && first.getAtRangeLimit() == second.getAtRangeLimit()
         && first.getAtShardStateLimit() == second.getAtShardStateLimit()
         && first.getStorageFailed() == second.getStorageFailed()
+        && first.getUnconnectable() == second.getUnconnectable()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
+  }
+
+  /**
+   * Returns whether the disk or the memory of a broker is a known cause of its refusal of segments.
+   */
+  public static boolean refusesSegmentsForStorage(BrokerLoad load) {
+    return load.getRefusesSegments()
+        && (!load.getUnconnectable() || load.getDiskFull() || load.getStorageDown());
   }
 
   boolean differsOnlyInSuspicion(Member other) {

@@ -61,10 +61,7 @@ final class ConfirmedHealth {
                 callback.accept(
                     result.map(parts ->
                         addSilence(
-                            parts.getFirst().toBuilder()
-                                .mergeFrom(parts.getLast())
-                                .putAllStopBlockers(parts.getFirst().getStopBlockersMap())
-                                .build(),
+                            parts.getFirst().toBuilder().mergeFrom(parts.getLast()).build(),
                             silentIds)))));
   }
 

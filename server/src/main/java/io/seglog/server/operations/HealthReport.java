@@ -192,7 +192,11 @@ final class HealthReport {
         "brokers of an earlier release, which cannot apply the shards' commands: ",
         "upgrade each to release 0.3");
     addBrokerProblem(
-        member -> !member.isDead() && member.load().getRefusesSegments(),
+        member -> !member.isDead() && member.load().getUnconnectable(),
+        "brokers that cannot connect to their own address: ",
+        "check the certificate's expiry, the firewall and the log of each");
+    addBrokerProblem(
+        member -> !member.isDead() && Member.refusesSegmentsForStorage(member.load()),
         "brokers with a nearly full, hung or failed disk: ",
         "run: seglog broker status ID; then free space, or replace the disk and restart the"
             + " broker");

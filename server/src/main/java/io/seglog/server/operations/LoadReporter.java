@@ -84,6 +84,7 @@ final class LoadReporter {
             .map(Member::load)
             .toList();
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
+    boolean isUnconnectable = broker.controlLoop().membership().isUnconnectable();
     boolean isStorageDown =
         diskProbe.sampleFailure(Math.min(elapsedNanos, INTERVAL_NANOS))
             || health == SegmentStore.Health.HUNG
@@ -109,7 +110,9 @@ final class LoadReporter {
                     health != SegmentStore.Health.HEALTHY
                         || isStorageDown
                         || !broker.controlLoop().shardHost().isStorageHealthy()
-                        || stateMemory.isAtSegmentLimit())
+                        || stateMemory.isAtSegmentLimit()
+                        || (isUnconnectable && canPeersTakeSegments()))
+                .setUnconnectable(isUnconnectable)
                 .setDiskFull(
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)
                 .setMemoryExhausted(stateMemory.sampleExhaustion())
@@ -132,6 +135,18 @@ final class LoadReporter {
 
   private List<Member> listPeers() {
     return broker.controlLoop().membership().getPlacement().listPeers();
+  }
+
+  /** If many certificates expire together, appends must continue on the open connections. */
+  private boolean canPeersTakeSegments() {
+    List<Member> members = broker.controlLoop().membership().listMembers();
+    int localId = broker.controlLoop().membership().getLocalMember().getBrokerId();
+    long usableCount =
+        members.stream()
+            .filter(member -> member.getBrokerId() != localId)
+            .filter(member -> member.mayAcceptSegments() && !member.load().getUnconnectable())
+            .count();
+    return 2 * usableCount > members.stream().filter(member -> !member.isDead()).count();
   }
 
   /** Brokers that share a shortage would only pass their load to each other. */

@@ -162,7 +162,7 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
   /** A failed Raft journal, and any failure in an earlier release, only refuse segments. */
   private static boolean isDiskDown(BrokerLoad load) {
     return load.getStorageDown()
-        || (load.getRefusesSegments()
+        || (Member.refusesSegmentsForStorage(load)
             && !load.getDiskFull()
             && !load.getMemoryExhausted());
   }

@@ -80,7 +80,7 @@ public final class OperatorServices {
         () -> broker.isReady() ? 1 : 0);
     metrics.registerGauge(
         "refuses_segments",
-        "1 if the disk is nearly full, hung or failed.",
+        "1 if the disk is nearly full, hung or failed, or the broker accepts no new connections.",
         () -> load.get().getRefusesSegments() ? 1 : 0);
     metrics.registerGauge(
         "disk_free_bytes",

@@ -4,11 +4,13 @@ import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.membership.Member;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Problem;
 import io.seglog.server.ControlLoop;
+import io.seglog.server.operations.ListenerProbe;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.TreeMap;
@@ -16,7 +18,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** New connections to one broker time out, while its open connections and gossip continue. */
 class UnconnectableBrokerTest {
@@ -62,9 +63,8 @@ class UnconnectableBrokerTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void servesActiveRangeToNewClient() {
-    var fixture = new ClusterFixture(3, settings -> settings);
+    var fixture = createProbingCluster();
     fixture.appendRecords(1);
     setSynDropped(fixture, fixture.listActiveReplicas().getFirst().getId(), true);
     fixture.appendRecords(1);
@@ -75,6 +75,45 @@ class UnconnectableBrokerTest {
     fixture.runSeconds(30);
 
     assertThat(readIds).isEqualTo(fixture.getRecordIds(TOPIC));
+  }
+
+  @Test
+  void refusesSegmentsOnlyWhileMostBrokersCanTakeThem() {
+    var fixture = createProbingCluster();
+    var membership =
+        fixture
+            .cluster
+            .findBroker(0)
+            .orElseThrow()
+            .findInstance()
+            .orElseThrow()
+            .controlLoop()
+            .membership();
+
+    setSynDropped(fixture, 0, true);
+    assertThat(membership.listMembers())
+        .map(Member::acceptsSegments)
+        .containsExactly(false, true, true);
+
+    setSynDropped(fixture, 1, true);
+    assertThat(membership.listMembers()).allMatch(Member::acceptsSegments);
+
+    setSynDropped(fixture, 0, false);
+    assertThat(membership.listMembers())
+        .map(Member::acceptsSegments)
+        .containsExactly(true, false, true);
+  }
+
+  /** Starts the probes, as the main method of a real broker does. */
+  private static ClusterFixture createProbingCluster() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture
+        .cluster
+        .getBrokers()
+        .forEach(
+            broker -> ListenerProbe.startProbes(broker.findInstance().orElseThrow().controlLoop()));
+    fixture.runSeconds(1);
+    return fixture;
   }
 
   private static void requireLookup(ClusterFixture fixture, ControlLoop control, TopicId topicId) {
