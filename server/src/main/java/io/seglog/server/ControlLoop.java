@@ -66,6 +66,7 @@ public record ControlLoop(
                 membership::isReady,
                 new IsolationDetector(environment, membership, membership.getShardMap())),
             settings);
+    groups.getLocalCoordinator().startPersistence(broker.disk(), broker.host());
     GroupHandler.registerMethods(rpc, groups);
     return new ControlLoop(
         environment, rpc, membership, shardHost, shardServer, router, topicAdmin, groups);

@@ -15,8 +15,6 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A stable classic group whose coordinator crashes, restarts, is drained or is cut off. */
 class CoordinatorLossTest {
@@ -87,7 +85,6 @@ class CoordinatorLossTest {
 
   /** A worker that has lost its member id must rebalance. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsConnectMemberIdIfAllBrokersRestart() {
     ClassicMember worker = startConnectWorker();
 

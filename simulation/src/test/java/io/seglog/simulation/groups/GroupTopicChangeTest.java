@@ -198,13 +198,27 @@ class GroupTopicChangeTest {
 
   /** The marks are only in memory. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void startsMemberAtFirstRecordAfterAllBrokersCrashedTogetherDuringAbsence() {
     leaveGroupAfterDeletion(6);
     restartBrokers(cluster.brokers.getBrokers());
     long offset = fetchOffsetOfNewMemberAfterCreation();
 
     assertAll(() -> assertThat(offset).isZero());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void marksTopicDeletedAfterAllBrokersCrashedOnlyIfItHadReader(boolean hasReader) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    if (!hasReader) {
+      member.leaveGroup();
+    }
+    restartBrokers(cluster.brokers.getBrokers());
+    deleteTopic();
+
+    assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(hasReader ? 0 : -1);
   }
 
   @ParameterizedTest
