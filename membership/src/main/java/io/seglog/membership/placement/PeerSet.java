@@ -5,6 +5,8 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The peers of one leader, and the pairs of them that follow its segments. There is at most one
@@ -18,6 +20,16 @@ record PeerSet(List<BrokerInfo> peers, List<FollowerPair> followerPairs) {
           Math.min(first.getBrokerId(), second.getBrokerId()),
           Math.max(first.getBrokerId(), second.getBrokerId()));
     }
+
+    boolean containsBroker(BrokerInfo broker) {
+      return firstId == broker.getBrokerId() || secondId == broker.getBrokerId();
+    }
+  }
+
+  /** Returns every pair once, starting with that of the rotation {@code pairIndex}. */
+  Stream<FollowerPair> streamPairs(long pairIndex) {
+    return LongStream.range(pairIndex, pairIndex + followerPairs.size())
+        .mapToObj(index -> followerPairs.get(Math.floorMod(index, followerPairs.size())));
   }
 
   /** Gives each peer the least used partner among those that share the fewest failure domains. */

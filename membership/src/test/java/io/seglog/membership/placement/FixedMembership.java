@@ -15,9 +15,14 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** A member table that only the test changes. Broker 0 is local. */
+/** A member table that only the test changes. Broker 0 is local by default. */
 final class FixedMembership implements Membership {
   private final List<Member> members = new ArrayList<>();
+  private int localBrokerId;
+
+  void setLocalBrokerId(int brokerId) {
+    localBrokerId = brokerId;
+  }
 
   void addMembers(int count, int datacenterCount, int rackCount) {
     for (int i = 0; i < count; i++) {
@@ -47,7 +52,7 @@ final class FixedMembership implements Membership {
 
   @Override
   public Member getLocalMember() {
-    return members.getFirst();
+    return members.get(localBrokerId);
   }
 
   @Override

@@ -100,11 +100,65 @@ class RingPlacementTest {
     membership.addMembers(30, 3, 3);
     assertThat(listPairs.apply(new RingPlacement(membership, membership::getSize)))
         .isNotEqualTo(pairs);
-    assertThat(listPairs.apply(placement)).isEqualTo(pairs);
+    assertThat(listPairs.apply(placement))
+        .zipSatisfy(
+            pairs,
+            (pair, previousPair) ->
+                assertThat(pair.equals(previousPair) || listIds(pair).getLast() >= 300).isTrue());
 
     membership.addMembers(30, 3, 3);
     assertThat(listPairs.apply(placement))
         .isEqualTo(listPairs.apply(new RingPlacement(membership, membership::getSize)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3,1,3,3",
+    "6,1,3,3",
+    "9,1,3,3",
+    "10,1,3,3",
+    "10,1,1,3",
+    "20,2,1,10",
+    "48,1,3,12",
+    "114,6,3,12",
+    "300,15,3,24"
+  })
+  void makesEveryAddedBrokerFollowerOfFewEarlierLeaders(
+      int brokerCount, int addedCount, int datacenterCount, int rackCount) {
+    membership.addMembers(brokerCount, datacenterCount, rackCount);
+    List<RingPlacement> placements =
+        Stream.generate(() -> new RingPlacement(membership, membership::getSize))
+            .limit(brokerCount)
+            .toList();
+    List<List<List<Integer>>> previousPairs =
+        IntStream.range(0, 12).mapToObj(index -> listLocalPairs(placements, index)).toList();
+
+    membership.addMembers(addedCount, datacenterCount, rackCount);
+
+    for (int pairIndex = 0; pairIndex < previousPairs.size(); pairIndex++) {
+      List<List<Integer>> previous = previousPairs.get(pairIndex);
+      List<List<Integer>> pairs = listLocalPairs(placements, pairIndex);
+      assertThat(IntStream.range(brokerCount, brokerCount + addedCount))
+          .allSatisfy(addedId ->
+              assertThat(pairs).filteredOn(pair -> pair.contains(addedId)).hasSizeBetween(1, 4));
+      assertThat(
+              IntStream.range(0, brokerCount).filter(id -> !pairs.get(id).equals(previous.get(id))))
+          .hasSizeLessThanOrEqualTo(Math.max(9, 4 * addedCount));
+    }
+  }
+
+  /**
+   * Returns the follower ids that each broker selects with its own element of {@code placements}.
+   */
+  private List<List<Integer>> listLocalPairs(List<RingPlacement> placements, int pairIndex) {
+    List<List<Integer>> pairs = new ArrayList<>();
+    for (RingPlacement localPlacement : placements) {
+      membership.setLocalBrokerId(pairs.size());
+      pairs.add(
+          listIds(
+              localPlacement.findFollowerPair(membership.getLocalMember(), pairIndex, _ -> false)));
+    }
+    return pairs;
   }
 
   @Test
