@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * read, also for a client that repeats its partitions in each request. Requests run one at a time.
  */
 final class FetchSession {
+  private static final int FIRST_EMPTY_BATCH_VERSION = 5;
   private static final int FIRST_TOPIC_ID_VERSION = 13;
   private static final long LEADERSHIP_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_RESPONSE_BYTES = 4 << 20;
@@ -65,6 +66,7 @@ final class FetchSession {
   private boolean consumerLocal;
   private long lastLeadershipCheckNanos;
   private boolean usesTopicIds;
+  private int requestVersion;
   private long requestCount;
   private int runningReaderCount;
 
@@ -135,6 +137,11 @@ final class FetchSession {
     return !datacenter.isEmpty() && connection.getClientLibrary() != ClientLibrary.JAVA;
   }
 
+  /** kafka-python 2.0, which uses Fetch 4, raises an exception for batches without any record. */
+  boolean acceptsEmptyBatch() {
+    return requestVersion >= FIRST_EMPTY_BATCH_VERSION;
+  }
+
   PositionTracker getPositionTracker() {
     return positionTracker;
   }
@@ -191,6 +198,7 @@ final class FetchSession {
       return;
     }
     requestCount++;
+    requestVersion = call.getVersion();
     FetchRequestData request = call.getRequest().data();
     if (!datacenter.equals(request.rackId())) {
       datacenter = request.rackId();

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
@@ -100,6 +102,31 @@ class ReadersAtGapTest {
 
     assertThat(offset).isEqualTo(endOffset);
     assertThat(readOffsets).containsExactlyElementsOf(fixture.getRecordIds(TOPIC).keySet());
+  }
+
+  /** kafka-python 2.0 uses Fetch 4, and raises an exception for a batch list without records. */
+  @Test
+  void sendsNoEmptyBatchInFetchVersion4() throws IOException {
+    appendSingleRecords(7);
+    loseRecords(5, 8);
+    var client =
+        new SimulatedKafkaClient(
+            fixture.cluster, fixture.client.getEnvironment(), findLeader(), "unnamed");
+    Supplier<Iterable<? extends RecordBatch>> fetchBatches =
+        () -> {
+          var response =
+              (FetchResponseData)
+                  client.callApi(SimulatedKafkaClient.createFetchRequest(TOPIC, "", 5), 4);
+          return FetchResponse.recordsOrFail(
+                  response.responses().getFirst().partitions().getFirst())
+              .batches();
+        };
+
+    assertThat(fetchBatches.get()).isEmpty();
+    assertThat(fetchBatches.get()).isEmpty();
+    fixture.sendRecord(new ProducerCore(fixture.client, ProducerConfig.DEFAULT), TOPIC);
+    fixture.awaitAppends();
+    assertThat(fetchBatches.get()).extracting(RecordBatch::countOrNull).containsExactly(1);
   }
 
   private SimulatedBroker findLeader() {
