@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -157,14 +158,17 @@ public final class ConsumeCommand implements Callable<Integer> {
         if (!untilEnd && rangeIndexes.isEmpty()) {
           watcher.pollAddedRanges().forEach(range -> assignAddedRange(consumer, range));
         }
+        var gapEndOffsets = new HashMap<TopicRange, Long>();
         List<ConsumerRecord> records =
-            consumer.poll(untilEnd ? options.timeout : AddedRangeWatcher.LOOKUP_INTERVAL);
-        if (records.isEmpty() && untilEnd) {
+            consumer.pollWithGaps(
+                untilEnd ? options.timeout : AddedRangeWatcher.LOOKUP_INTERVAL, gapEndOffsets);
+        if (records.isEmpty() && gapEndOffsets.isEmpty() && untilEnd) {
           throw createIncompleteOutputException(unfinishedRangeCount);
         }
         for (ConsumerRecord record : records) {
           printRecord(record, consumer, output);
         }
+        gapEndOffsets.forEach((range, offset) -> finishRangeAtEnd(consumer, range, offset));
         output.flush();
       }
     }
@@ -237,10 +241,15 @@ public final class ConsumeCommand implements Callable<Integer> {
       printedCount++;
       writeRecord(record, output);
     }
-    if (endOffset > 0 && record.offset() + 1 >= endOffset) {
-      endOffsetsByRange[record.range().index()] = 0;
+    finishRangeAtEnd(consumer, record.range(), record.offset() + 1);
+  }
+
+  private void finishRangeAtEnd(Consumer consumer, TopicRange range, long nextOffset) {
+    long endOffset = endOffsetsByRange[range.index()];
+    if (endOffset > 0 && nextOffset >= endOffset) {
+      endOffsetsByRange[range.index()] = 0;
       unfinishedRangeCount--;
-      consumer.unassign(record.range());
+      consumer.unassign(range);
     }
   }
 }

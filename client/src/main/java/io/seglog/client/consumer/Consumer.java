@@ -8,6 +8,7 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.message.Failure;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -75,9 +76,22 @@ public final class Consumer implements ClientLoop.Resource {
    * @throws SeglogException if the thread is interrupted
    */
   public List<ConsumerRecord> poll(Duration timeout) {
+    return pollBuffer(timeout, null);
+  }
+
+  /**
+   * Like {@link #poll}, but also returns once it has crossed a batch of offsets without records. It
+   * puts the end of each range's last such batch in {@code gapEndOffsets}, which must be empty.
+   */
+  public List<ConsumerRecord> pollWithGaps(Duration timeout, Map<TopicRange, Long> gapEndOffsets) {
+    return pollBuffer(timeout, gapEndOffsets);
+  }
+
+  private List<ConsumerRecord> pollBuffer(
+      Duration timeout, @Nullable Map<TopicRange, Long> gapEndOffsets) {
     loop.requireOtherThread();
     try {
-      return buffer.pollRecords(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)));
+      return buffer.pollRecords(Math.max(0, TimeUnit.NANOSECONDS.convert(timeout)), gapEndOffsets);
     } catch (InterruptedException e) {
       throw SeglogException.fromInterruption(e);
     }

@@ -101,12 +101,17 @@ final class PollBuffer {
     notifyAll();
   }
 
-  synchronized List<ConsumerRecord> pollRecords(long timeoutNanos) throws InterruptedException {
+  /** See {@link Consumer#pollWithGaps}. Without {@code gapEndOffsets}, a gap ends no wait. */
+  synchronized List<ConsumerRecord> pollRecords(
+      long timeoutNanos, @Nullable Map<TopicRange, Long> gapEndOffsets)
+      throws InterruptedException {
     long startNanos = clock.getNanoTime();
     while (!closed) {
-      List<ConsumerRecord> records = removeRecords();
+      List<ConsumerRecord> records = removeRecords(gapEndOffsets);
       long remainingNanos = timeoutNanos - (clock.getNanoTime() - startNanos);
-      if (!records.isEmpty() || remainingNanos <= 0) {
+      if (!records.isEmpty()
+          || remainingNanos <= 0
+          || (gapEndOffsets != null && !gapEndOffsets.isEmpty())) {
         return records;
       }
       TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
@@ -114,7 +119,7 @@ final class PollBuffer {
     return List.of();
   }
 
-  private List<ConsumerRecord> removeRecords() {
+  private List<ConsumerRecord> removeRecords(@Nullable Map<TopicRange, Long> gapEndOffsets) {
     List<ConsumerRecord> records = new ArrayList<>();
     long decodedBytes = 0;
     while (!entries.isEmpty()
@@ -122,6 +127,11 @@ final class PollBuffer {
         && decodedBytes < capacityBytes) {
       Entry entry = entries.getFirst();
       if (!entry.source().open) {
+        removeFirstEntry();
+      } else if (gapEndOffsets != null
+          && entry.batch() != null
+          && entry.batch().getRecordCount() == 0) {
+        gapEndOffsets.put(entry.source().range, entry.batch().getEndOffset());
         removeFirstEntry();
       } else if (entry.failure() == null) {
         decodedBytes += decodeNextRecord(entry, records);

@@ -49,7 +49,7 @@ final class AssignedRanges {
   /** Each topic starts by itself, so an unavailable shard delays no other topic. */
   private final Map<TopicRange, CompletableFuture<Start>> pendingStarts = new LinkedHashMap<>();
 
-  /** The offset after the last record that a poll returned, or else the start offset. */
+  /** The offset after the last record or gap that a poll returned, or else the start offset. */
   private final Map<TopicRange, Long> positions = new LinkedHashMap<>();
 
   AssignedRanges(
@@ -96,8 +96,10 @@ final class AssignedRanges {
   List<ConsumerRecord> pollRecords(Duration timeout) {
     startReadyRanges();
     try {
-      List<ConsumerRecord> records = consumer.poll(timeout);
+      var gapEndOffsets = new HashMap<TopicRange, Long>();
+      List<ConsumerRecord> records = consumer.pollWithGaps(timeout, gapEndOffsets);
       records.forEach(record -> positions.put(record.range(), record.offset() + 1));
+      gapEndOffsets.forEach((range, offset) -> positions.merge(range, offset, Math::max));
       return records;
     } catch (AssignmentException e) {
       if (e.getCode() == ErrorCode.UNKNOWN_TOPIC) {

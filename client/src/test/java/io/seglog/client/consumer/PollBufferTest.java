@@ -53,7 +53,7 @@ class PollBufferTest {
   }
 
   private List<Long> pollOffsets() throws InterruptedException {
-    return buffer.pollRecords(0).stream().map(ConsumerRecord::offset).toList();
+    return buffer.pollRecords(0, null).stream().map(ConsumerRecord::offset).toList();
   }
 
   private static void addTwoRecords(RecordHandler source, long baseOffset, int valueBytes) {

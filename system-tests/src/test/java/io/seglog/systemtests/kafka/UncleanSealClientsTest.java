@@ -35,9 +35,7 @@ class UncleanSealClientsTest {
     List<Integer> lostIds = List.of(route.getLeaderId(), route.getFollowerIds(0));
     cluster.pauseBrokers(lostIds);
     cluster.killBrokers(lostIds);
-    for (int brokerId : lostIds) {
-      cluster.runCommand("broker declare-lost " + brokerId).requireSuccess();
-    }
+    declareBrokersLost(lostIds);
     cluster.runCommand("topic seal-unclean events --range 0 --accept-data-loss").requireSuccess();
     for (int index = 1; index < RANGE_COUNT; index++) {
       // The command refuses a range that has kept two replicas.
@@ -71,6 +69,46 @@ class UncleanSealClientsTest {
               ClientScripts.startScript(script, "", List.of(bootstrap, topic, "consume", "last"))
                   .join())
           .contains("0 0 first", "0 1000000001 last");
+    }
+  }
+
+  @Test
+  void reachesEndOfRangeWhoseLastRecordsAreLost() {
+    cluster.runCommand("topic create events").requireSuccess();
+    cluster.runCommand("produce events", "first").requireSuccess();
+    cluster.waitUntilHealthy();
+    Route route = cluster.getAdmin().lookupTopic("events").join().getRoutes(0);
+    List<Integer> laggingIds = List.of(route.getFollowerIds(1));
+    List<Integer> lostIds = List.of(route.getLeaderId(), route.getFollowerIds(0));
+    cluster.pauseBrokers(laggingIds);
+    cluster.runCommand("produce events", "lost").requireSuccess();
+    TestCluster.waitUntil(
+        "the segment of the paused follower is sealed",
+        () -> cluster.runCommand("topic describe events").output().contains("SEALED"));
+    cluster.killBrokers(laggingIds);
+    cluster.killBrokers(lostIds);
+    cluster.restartBrokers(laggingIds);
+    declareBrokersLost(lostIds);
+    TestCluster.waitUntil(
+        "the range is sealed uncleanly",
+        () ->
+            cluster
+                    .runCommand("topic seal-unclean events --range 0 --accept-data-loss")
+                    .exitStatus()
+                == 0);
+
+    for (String options : List.of("--range 0", "--group readers")) {
+      assertThat(
+              cluster
+                  .runCommand("consume events --from-beginning --until-end " + options)
+                  .requireSuccess())
+          .startsWith("first\n");
+    }
+  }
+
+  private void declareBrokersLost(List<Integer> brokerIds) {
+    for (int brokerId : brokerIds) {
+      cluster.runCommand("broker declare-lost " + brokerId).requireSuccess();
     }
   }
 
