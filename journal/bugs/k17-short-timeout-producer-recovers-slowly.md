@@ -1,6 +1,6 @@
 # K17: a Kafka producer with a short timeout recovers slowly
 
-**Status:** fixed for the cause below. A host that lacks the CPU time to answer within the request timeout still fails such a producer.
+**Status:** one cause is fixed. The audit still violates `WRITERS_RECOVER` on saturated CPUs, and has not been run with spare ones.
 
 **Found by:** the project's own journal and test runs.
 
@@ -18,3 +18,6 @@ Each attempt also delayed the connection's other responses by 100 ms.
 **Cost:** A collision of fingerprints fails a new batch with `UNKNOWN_SERVER_ERROR`. If the five batches have over 65,536 records, each new first record still needs its own reads.
 
 **Test:** `KafkaRenumberingTest.answersLaterEpochsFromSlowComparisonOfExpiredBatch` failed without the fix. In two restarts of the real brokers with it, failures ended within 2 and 6 s of the first acknowledgement.
+
+With the fix, `bin/audit-promises --seed 770109 --rate 5000 --faults kill_all,datacenter_loss` on four cores violated only `WRITERS_RECOVER`: once in one run, and six times in another.
+In the latter, the cores were mostly 0 to 1% idle, the native producer failed too, and two violations preceded the first fault. Most Kafka retries after the faults were request timeouts.
