@@ -55,7 +55,21 @@ class MinorityExclusionTest {
 
   @Test
   void excludesOneOfThreeDeadBrokersOnceBrokerIsAdded() {
+    brokers.subList(2, 5).forEach(broker -> broker.getMachine().killProcess());
+
+    requireExclusionAfterAddingBroker();
+  }
+
+  /** With one added broker, the silent hosts could be the other half of a partition. */
+  @Test
+  void excludesOneOfThreeSilentHostsOnceTwoBrokersAreAdded() {
     brokers.subList(2, 5).forEach(broker -> broker.getMachine().cutPower());
+    fixture.cluster.addBroker();
+
+    requireExclusionAfterAddingBroker();
+  }
+
+  private void requireExclusionAfterAddingBroker() {
     fixture.cluster.addBroker();
     fixture.runSeconds(30);
 
