@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reaches a shard's leader through one of its voters while the direct link to it is down. That is
- * the case if a call failed, although gossip has the leader alive and the voter still follows it.
+ * the case if a call failed, although the voter still follows it.
  */
 final class LeaderDetour {
   private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** By then, the voters have replaced a leader that has really failed. */
+  private static final long MIN_DEAD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final int NO_BROKER = -1;
 
   private final RpcNode rpc;
@@ -76,7 +80,7 @@ final class LeaderDetour {
       ShardRequest.Builder request,
       long timeoutNanos,
       Consumer<Result<ShardResponse>> callback) {
-    Member leader = leaderId == unreachableLeaderId ? findAliveMember(leaderId) : null;
+    Member leader = leaderId == unreachableLeaderId ? findDetourTarget(leaderId) : null;
     Member voter = leader == null ? null : findAliveMember(voterId);
     if (leader == null || voter == null) {
       return false;
@@ -118,6 +122,15 @@ final class LeaderDetour {
       unreachableLeaderId = NO_BROKER;
       voterId = NO_BROKER;
     }
+  }
+
+  /** Without the direct link, the local table can keep a running leader as dead. */
+  private @Nullable Member findDetourTarget(int leaderId) {
+    Member leader = membership.findMember(leaderId);
+    long nowNanos = rpc.getEnvironment().clock().getNanoTime();
+    return leader != null && nowNanos - leader.livenessSinceNanos() >= MIN_DEAD_NANOS
+        ? leader
+        : findAliveMember(leaderId);
   }
 
   private @Nullable Member findAliveMember(int brokerId) {

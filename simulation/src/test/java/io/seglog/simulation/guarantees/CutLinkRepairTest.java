@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.client.admin.AdminCore;
 import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
@@ -133,6 +134,25 @@ class CutLinkRepairTest {
     fixture.awaitAppends();
 
     assertThat(fixture.appendFailures).hasSize(1);
+  }
+
+  @Test
+  void servesLookupsAfterIsolationIfLinkToShardLeaderStaysCut() {
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    SimulatedBroker broker =
+        fixture.cluster.getBrokers().stream()
+            .filter(candidate -> !voterIds.contains(candidate.getId()))
+            .findFirst()
+            .orElseThrow();
+    TopicId topicId = TopicId.fromKey(fixture.createTopic("other").getTopicId());
+    fixture.simulator.getNetwork().isolateHost(broker.getMachine().getHostName());
+    fixture.runSeconds(60);
+    fixture.simulator.getNetwork().healPartitions();
+    cutLink(broker, shardLeader);
+    fixture.runSeconds(60);
+
+    UnconnectableBrokerTest.requireLookup(
+        fixture, broker.findInstance().orElseThrow().controlLoop(), topicId);
   }
 
   /** Returns the leader of the new topic. */

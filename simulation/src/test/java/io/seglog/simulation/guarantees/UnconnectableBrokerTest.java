@@ -116,7 +116,7 @@ class UnconnectableBrokerTest {
     return fixture;
   }
 
-  private static void requireLookup(ClusterFixture fixture, ControlLoop control, TopicId topicId) {
+  static void requireLookup(ClusterFixture fixture, ControlLoop control, TopicId topicId) {
     fixture.<OperationResult>requireSuccess(callback ->
         control
             .environment()
