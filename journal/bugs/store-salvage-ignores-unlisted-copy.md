@@ -23,3 +23,6 @@ The unclean seal of an active segment still reads only listed replicas, and not 
 
 **Test:** `keepsRecordsOfCopyThatInterruptedRepairLeft`, `waitsForStoppedBrokerThatMayHoldUnlistedCopy`, `marksSalvagedSegmentAsUnclean` and
 `replacesReplicaFromBackupThatPrecedesSalvage` in `UnreadableReplicaTest` fail without the fix.
+
+The model-run core check showed the differing replicas on real brokers, with a partial unlisted copy: readers of one data center skipped a record that others got.
+`UncleanSealReadersTest.servesSameRecordsFromAllReplicasAfterInterruptedRepair` has that case.

@@ -165,9 +165,13 @@ final class ClusterFixture {
   }
 
   void sendRecord(ProducerCore sender, String topic) {
+    sendRecord(sender, topic, createValue(sentCount));
+  }
+
+  void sendRecord(ProducerCore sender, String topic, byte[] value) {
     long recordId = sentCount++;
     sender.send(
-        ProducerRecord.of(topic, createValue(recordId)),
+        ProducerRecord.of(topic, value),
         new SendCallback() {
           @Override
           public void onAcknowledged(RangeId rangeId, long offset) {
@@ -312,6 +316,13 @@ final class ClusterFixture {
   void decommissionBroker(SimulatedBroker broker) {
     cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECOMMISSION);
     waitUntil(() -> !cluster.getBrokers().contains(broker));
+  }
+
+  void loseBrokers(List<SimulatedBroker> brokers) {
+    for (SimulatedBroker broker : brokers) {
+      cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECLARE_LOST);
+      cluster.removeBroker(broker);
+    }
   }
 
   void addStoppedMemberOfFirstRelease(int brokerId) throws IOException {

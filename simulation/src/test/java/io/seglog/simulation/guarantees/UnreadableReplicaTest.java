@@ -226,7 +226,7 @@ class UnreadableReplicaTest {
     assertThat(result).matches(Result::isFailure);
     assertThat(fixture.getHealth().getCounts().getUnreadableCount()).isOne();
 
-    loseBrokers(fixture, List.of(replicas.getLast()));
+    fixture.loseBrokers(List.of(replicas.getLast()));
     fixture.runSeconds(20);
     sealAndConsume(fixture);
     assertThat(readIds.values()).containsExactly(4L);
@@ -313,18 +313,11 @@ class UnreadableReplicaTest {
 
   private static void loseCompleteReplicas(ClusterFixture fixture, List<SimulatedBroker> replicas) {
     SimulatedBroker survivor = replicas.getLast();
-    loseBrokers(fixture, replicas.subList(0, 2));
+    fixture.loseBrokers(replicas.subList(0, 2));
     survivor.startIfStopped();
     fixture.waitUntil(
         () -> survivor.isReady() && fixture.cluster.getOperator().completeActions().isEmpty());
     fixture.runSeconds(10);
-  }
-
-  private static void loseBrokers(ClusterFixture fixture, List<SimulatedBroker> brokers) {
-    for (SimulatedBroker broker : brokers) {
-      fixture.cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECLARE_LOST);
-      fixture.cluster.removeBroker(broker);
-    }
   }
 
   private void sealAndConsume(ClusterFixture fixture) {
