@@ -1,0 +1,49 @@
+package io.seglog.simulation.groups;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Java 2.2 and kafka-python 2.0 discard their member id if a commit reports a rebalance. */
+class DiscardedMemberIdTest {
+  private static final String TOPIC = "clicks";
+  private static final int KAFKA_PYTHON_JOIN_VERSION = 2;
+
+  private final GroupCluster cluster = new GroupCluster(1, 9, "64MiB");
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void completesRebalanceWithoutDiscardedMemberId() {
+    int shardId = cluster.createTopic(TOPIC, 1).getShardId();
+    var member = new ClassicMember(cluster, "unnamed", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    stopShard(shardId);
+
+    if (member.commitOffset(TOPIC, 0) == Errors.REBALANCE_IN_PROGRESS) {
+      member.memberId = "";
+    }
+    member.client.sendRequest(member.createJoin(), KAFKA_PYTHON_JOIN_VERSION);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(member.client.hasResponse()).as("the join has a response").isTrue();
+  }
+
+  private void stopShard(int shardId) {
+    int coordinatorId = cluster.getCoordinator().getId();
+    cluster
+        .getControlLoop()
+        .membership()
+        .getShardMap()
+        .listShards()
+        .get(shardId)
+        .getVoterIdsList()
+        .stream()
+        .filter(id -> id != coordinatorId)
+        .limit(3)
+        .forEach(id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+  }
+}
