@@ -1,15 +1,20 @@
 # sarama and aiokafka report a topic of an unavailable shard as absent
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run clients and connectors check.
 
 **Symptom:** A producer of sarama 1.22 or aiokafka 0.10 that starts or refreshes its metadata in a shard outage fails its sends with an unknown-topic
 error. Producers with cached routes keep appending.
 
-**Cause:** For a request that names one topic, `HintPolicy` gives these libraries `LEADER_NOT_AVAILABLE` without partitions, which they turn into
+**Cause:** For a request that names one topic, `HintPolicy` gave these libraries `LEADER_NOT_AVAILABLE` without partitions, which they turn into
 that error.
 
-**Possible fix:** Give routes also for one topic if the request permits its creation.
+**Fix:** If the request permits creation, as a producer's does, a second entry has the last known routes. The first keeps the error, and each partition of the second has one
+that routing ignores, so a lookup sees an error in either.
 
-**Test:** None; the clients translate the error.
+**Failed attempts:** None.
+
+**Cost:** These producers can use an old partition count during the outage, as others do (K8).
+
+**Test:** `StaleRouteHintTest.givesMarkedRoutesToUnrecognizedProducerOfOneTopic`.

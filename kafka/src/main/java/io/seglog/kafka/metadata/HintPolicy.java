@@ -48,7 +48,7 @@ record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
     return switch (connection.getClientLibrary()) {
       case JAVA -> Format.ERROR_AND_ROUTES;
       case LIBRDKAFKA -> selectLibrdkafkaFormat(request, topicCount);
-      case SARAMA, OTHER -> topicCount > 1 ? selectGenericFormat(request) : Format.ERROR_ONLY;
+      case SARAMA, OTHER -> selectGenericFormat(request, topicCount);
     };
   }
 
@@ -71,14 +71,16 @@ record HintPolicy(KafkaConnection connection, boolean firstRequestNamedTopics) {
   }
 
   /** An admin client's lookup does not permit the creation of the topics that it names. */
-  private Format selectGenericFormat(MetadataRequest request) {
+  private Format selectGenericFormat(MetadataRequest request, int topicCount) {
     if (request.version() < ListingDetail.FIRST_AUTO_CREATION_VERSION) {
       return Format.ERROR_AND_MARKED_ROUTES;
     }
     if (request.allowAutoTopicCreation()) {
-      return Format.ROUTES_ONLY;
+      return topicCount > 1 ? Format.ROUTES_ONLY : Format.ERROR_AND_MARKED_ROUTES;
     }
-    return isRoutingConnection() ? Format.ERROR_AND_MARKED_ROUTES : Format.ERROR_ONLY;
+    return topicCount > 1 && isRoutingConnection()
+        ? Format.ERROR_AND_MARKED_ROUTES
+        : Format.ERROR_ONLY;
   }
 
   private boolean isRoutingConnection() {

@@ -104,6 +104,22 @@ class StaleRouteHintTest {
         .hasSize(1);
   }
 
+  /** sarama and aiokafka report a topic without partitions as absent. */
+  @Test
+  void givesMarkedRoutesToUnrecognizedProducerOfOneTopic() {
+    stopShard();
+    SimulatedKafkaClient client =
+        new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "unnamed");
+
+    for (int version : List.of(1, 5)) {
+      assertThat(listEntries(client, createRequest(TOPIC), version))
+          .satisfiesExactly(
+              StaleRouteHintTest::assertUnavailable, StaleRouteHintTest::assertMarkedRoutes);
+    }
+    assertThat(listEntries(client, createRequest(TOPIC).setAllowAutoTopicCreation(false), 5))
+        .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
+  }
+
   /** Its DescribeTopics rejects a response that repeats a topic. */
   @Test
   void givesOnlyErrorToLibrdkafkaAdminClient() {
