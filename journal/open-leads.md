@@ -10,31 +10,26 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
 - Read: a stale copy of a group without topics can restore departed members.
-- Read: the salvage of a sealed segment by `seal-unclean` ignores a copy that an interrupted repair left on an unlisted broker. If repair lists that copy later, replicas can differ.
-- Seen in four rolling upgrades on an overloaded host, while old brokers ran: 160 to 3,772 `acks=0` records were lost, and no acknowledged one.
+- Read: the unclean seal of an active segment ignores the second copy that an interrupted recovery left on an unlisted broker. A sealed segment with no complete and no lost replica cannot be salvaged.
+- Seen in three overloaded runs, and not traced: idempotent KafkaJS stored 1 to 3 records twice at planned disconnects.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
 - Read: the check of the sender of `seal-unclean` has no test.
 - Read: in a shard outage, `QuotaEstimate` may count a recovered segment twice.
 - Read: a delayed KafkaJS send may create a deleted topic again.
-- Read: after a copy from a failing disk, recovery truncates intact frames that follow a damaged one.
-- Seen once: sarama 1.22 failed six sends with `UNKNOWN_TOPIC_OR_PARTITION` for an existing topic under faults.
 - Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
 
 ## Possible outage
 
-- Seen twice: an idempotent librdkafka producer ended with a fatal error after an unclean seal that lost its records.
-- Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements.
-- Seen, and not traced: a librdkafka reader with `client.rack` stalled for about 60 s in the rolling upgrades from both releases. Once, before the fix of `read3-kafkajs-pinned-to-former-leader`, such a reader fetched from a non-leader for over 60 s under faults.
-- Seen once: 120 s after the deletion of the only large topic, idle stores still held 104 of 296 MiB.
+- Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements. Four restarts and two decommissions with `Retry.Max=100` did not repeat it.
+- Seen: a librdkafka reader with `client.rack` stalled for about 60 s in two rolling upgrades. `rack-librdkafka-pinned-to-old-leader` is a likely cause.
 - Seen once: on one core, a search by time timed out after `kill_all` in `bin/fault-suite --seed 1 --workloads 2 --brokers 6`. Appends were out for 59 s.
 - Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.
 - Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
-- Seen once on an overloaded host: a native member's `poll` threw `STALE_MEMBER_EPOCH`, probably from the commit of its start offset.
-- Read: an expired call can close the Raft connection to a broker that accepts no new ones. A decommission uses the health report without the check of new connections.
+- Read: an expired call can close the Raft connection to a broker that accepts no new ones.
 - Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2; one duplicate of idempotent KafkaJS at a kill.
 - Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.
 - Read: a KIP-848 member that joins before the coordinator's first failed lookup of an outage can still receive an unavailable range.
@@ -42,13 +37,18 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
+- Seen in the simulator: a broker that has marked a member as dead keeps that verdict while their direct link is cut.
+- Seen on busy CPUs: shard elections repeated for 30 to 100 s after a kill of all brokers.
+- Seen once each: a kafka-python 2.3 member never resumed after faults; a KafkaJS group stalled for 50 s after a member stopped while joining; a librdkafka scan made no progress for 172 s across several faults.
+- Seen once each: `/metrics` grew from 229 to 233 series; with a refused broker of 0.1 in `--bootstrap`, status reported every shard as down.
+- Seen: with exactly half of the brokers down, a Metadata request for only unavailable topics closes its connection instead of answering `LEADER_NOT_AVAILABLE`. That broker may be on the smaller side of a partition.
 - Read: a Java admin client with `retries=0` may fail when the fence closes its connection.
 - Seen once: KafkaJS failed a trim of a new topic with `NOT_LEADER`, probably from its ListOffsets.
-- Seen: deleting a topic with a blocked range times out and stays pending, and status does not mention it.
+- Seen: status does not mention a deletion that waits for unreachable replicas.
 - Read: a cooperative Java member's `commitSync` during revocation retries until its timeout while the topic stays deleted. A second wide pattern group on a full coordinator waits without an error.
-- Read: `<unavailable-shard-N>` may stop MirrorMaker's topic discovery. The route hints for unrecognized libraries were not run with a Java client before 2.4.
-- Read: `FollowerReplicas.fencedEpochsByRange` and removed quotas in gossip are never pruned. The write of a pack file's index waits for space instead of aborting the pass.
-- Read: with one UDP link cut, status from that broker calls no broker safe to stop. Many console tabs could use up the HTTP connections and block `/healthz`.
+- Read: the route hints for unrecognized libraries were not run with a Java client before 2.4.
+- Read: removed quotas in gossip are never pruned. [Storage leads](storage-leads.md) has those that led to no change.
+- Read: with one UDP link cut, status from that broker calls no broker safe to stop.
 
 ## Tests that depend on the seed
 
@@ -60,7 +60,7 @@ One more event loop task per replica report raised that to 25, and left the othe
 
 ## Not checked on real processes
 
-Distributed Connect, the console in a browser, the alerts in Prometheus, and every time bound.
+[Promises checked](promises-checked.md) lists each promise. Most time bounds were not judged.
 
 These fixes were not run there in full: a group's lag across the gap of an unclean seal, forwarded KafkaJS commits in an
 upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The cost of checking compressed batches in each Kafka fetch was not measured.
@@ -71,6 +71,5 @@ upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The 
 - `cluster start` restarted two decommissioned brokers, which then exited.
 - Java's KIP-848 client repeats a refused conversion almost without backoff. A cooperative Java leader with 40 s per poll completed no rebalance in 170 s, probably because the client takes one protocol step per poll. Cooperative Java groups repeated some records.
 - With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.
-- By reading: `cluster stop` signals all brokers at once, so one with an `acks=0` backlog can lose its quorum.
 - By reading: compaction during a data center outage leaves old data in two data centers until the next pass. A dead shard's queued passes may delay other topics' compaction.
 - Unlike Kafka, a config `APPEND` is refused, a maximum compaction lag below the minimum is accepted, and `authorizedOperations` is null.

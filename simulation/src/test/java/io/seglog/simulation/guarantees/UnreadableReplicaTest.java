@@ -12,7 +12,6 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
