@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.junit.jupiter.api.Test;
@@ -68,8 +69,12 @@ class UncleanSealReadersTest {
         new SimulatedKafkaClient(
             fixture.cluster, fixture.client.getEnvironment(), replicas.getLast());
 
-    PartitionData partition = client.fetchPartition(TOPIC, "", 1, KAFKA_PYTHON_FETCH_VERSION);
+    var response =
+        (FetchResponseData)
+            client.callApi(
+                SimulatedKafkaClient.createFetchRequest(TOPIC, "", 1), KAFKA_PYTHON_FETCH_VERSION);
 
+    PartitionData partition = response.responses().getFirst().partitions().getFirst();
     assertThat(partition.errorCode()).isZero();
     assertThat(FetchResponse.recordsOrFail(partition).batches())
         .as("batches after the last record")

@@ -274,7 +274,7 @@ class UnreadableReplicaTest {
                     .findStoredSegment(segmentId)
                     .filter(copy -> copy.isIntactUpTo(endOffset))
                     .isPresent();
-    loseBrokers(fixture, List.of(replicas.getLast()));
+    fixture.loseBrokers(List.of(replicas.getLast()));
     fixture.simulator.runUntil(
         () -> fixture.cluster.getBrokers().stream().anyMatch(hasUnlistedCopy),
         Duration.ofMinutes(1));
@@ -282,7 +282,7 @@ class UnreadableReplicaTest {
         fixture.cluster.getBrokers().stream().filter(hasUnlistedCopy).findFirst().orElseThrow();
     // The copy becomes durable, but the request that would list it is lost.
     fixture.simulator.getNetwork().isolateHost(holder.getMachine().getHostName());
-    loseBrokers(fixture, replicas.subList(0, 2));
+    fixture.loseBrokers(replicas.subList(0, 2));
     fixture.runSeconds(1);
     holder.getMachine().cutPower();
     fixture.simulator.getNetwork().healPartitions();
