@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards on {{ $labels.instance }} have no leader."}
+      - alert: SeglogShardFull
+        expr: seglog_shard_full_leaders > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards led by {{ $labels.instance }} lack memory for new segments."}
       - alert: SeglogRecoveryBlocked
         expr: seglog_replication_blocked_recoveries > 0
         for: 1m

@@ -1,6 +1,6 @@
 # Status is healthy while a full shard refuses appends
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run operator check.
 
@@ -9,4 +9,9 @@
 
 **Cause:** `RangeBudget.refuseCommand` only increments `seglog_shard_memory_refusals_total`. `ShardHealth` has no field for the limit, so `HealthReport` cannot report it.
 
-**Test:** `FullShardTest.reportsRefusedAppendsInHealth` is expected to fail.
+**Fix:** `RangeBudget.isFull` compares the current state with the hard limit, so it clears as soon as memory is freed. Producer state counts only within 30 s of a refused
+seal, since other ranges work at that limit. It feeds `ShardHealth.full`, which the status reports as unavailable, and `seglog_shard_full_leaders`, which `SeglogShardFull` uses.
+
+**Cost:** One optional field, which earlier releases ignore and do not set.
+
+**Test:** `FullShardTest.reportsRefusedAppendsInHealth`. It uses one shard of 64 KiB, because a third of 192 KiB is no longer a hard limit.

@@ -122,6 +122,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     return leader == null ? 0 : leader.getListener().getBlockedRecoveryCount();
   }
 
+  boolean isFullLeader() {
+    return leader != null && leader.isFull();
+  }
+
   boolean isLeader() {
     return leader != null;
   }

@@ -14,17 +14,19 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.TopicKey;
+import io.seglog.runtime.Clock;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a shard's segments and producer state within {@link ShardCapacity#computeRangeBudgetBytes}.
+ * Keeps a shard's segments and producer state within the limits of {@link ShardCapacity}.
  *
  * <p>Once either takes half of the budget, range leaders are told to restrict the ranges that hold
  * more than an equal share of that half, or of the current size while a voter lacks memory. Only at
- * the whole budget does the shard refuse anything. The leader decides before it proposes, so the
- * members' heap sizes cannot make them diverge.
+ * {@link #computeHardLimitBytes} does the shard refuse anything. The leader decides before it
+ * proposes, so the members' heap sizes cannot make them diverge.
  */
 final class RangeBudget {
   /** Encoded size of a producer with five batches. */
@@ -34,21 +36,36 @@ final class RangeBudget {
   private static final int MIN_SEGMENT_SHARE = 16;
   private static final int MIN_RESTRICTED_BYTES = 256 << 10;
 
+  /** Covers several retries of a refused seal. */
+  private static final long SEAL_REFUSAL_REPORT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final ShardCapacity capacity;
   private final TopicTable topics;
   private final RangeMemory memory;
   private final VoterMemory voters;
   private final LongAdder refusalCount;
+  private final Clock clock;
+  private long sealRefusalExpiryNanos;
 
   RangeBudget(ShardContext context, TopicTable topics, VoterMemory voters) {
     this.voters = voters;
     this.topics = topics;
     capacity = context.capacity();
     memory = topics.getRangeMemory();
+    clock = context.rpc().getEnvironment().clock();
+    sealRefusalExpiryNanos = clock.getNanoTime();
     refusalCount =
         context.registerCounter(
             "shard_memory_refusals",
             "Segment openings and seals refused at the limit of metadata.state.bytes.");
+  }
+
+  /** Returns whether the shard opens no segment, or refuses seals for their producer state. */
+  boolean isFull() {
+    long limitBytes = computeHardLimitBytes();
+    return memory.getSegmentBytes() >= limitBytes
+        || (memory.getProducerStateBytes() >= limitBytes
+            && clock.getNanoTime() - sealRefusalExpiryNanos < 0);
   }
 
   boolean isProducerStateRestricted() {
@@ -68,7 +85,17 @@ final class RangeBudget {
   }
 
   /**
-   * Returns the command to propose, which lacks the successor if the budget is exhausted.
+   * The budget falls when the leader comes to host more shards, but the state does not shrink with
+   * it. Existing ranges may therefore exceed it while every voter is below {@code state.bytes}.
+   */
+  private long computeHardLimitBytes() {
+    return voters.isAnyExhausted()
+        ? computeBudgetBytes()
+        : capacity.computeMaxRangeBudgetBytes(topics);
+  }
+
+  /**
+   * Returns the command to propose, which lacks the successor at the hard limit.
    *
    * @param queuedBytes size of the admitted commands that are not yet proposed
    */
@@ -78,7 +105,7 @@ final class RangeBudget {
       // The command changes nothing, and its proposer needs the reply.
       return Result.ofValue(request);
     }
-    long budgetBytes = computeBudgetBytes();
+    long budgetBytes = computeHardLimitBytes();
     long newStateBytes = request.getSeal().getProducerState().size();
     long growthBytes = newStateBytes - range.getProducerStateBytes();
     // Sealing without the state would store a retry twice, so the seal waits for an eviction.
@@ -86,6 +113,7 @@ final class RangeBudget {
         && newStateBytes > (long) computeProducerShare() * PRODUCER_SIZE_BYTES
         && memory.getProducerStateBytes() - range.getProducerStateBytes() + queuedBytes
             >= budgetBytes) {
+      sealRefusalExpiryNanos = clock.getNanoTime() + SEAL_REFUSAL_REPORT_NANOS;
       return refuseCommand(budgetBytes);
     }
     if (request.getSuccessorReplicasCount() == 0 || memory.getSegmentBytes() < budgetBytes) {
@@ -153,7 +181,7 @@ final class RangeBudget {
     refusalCount.increment();
     return Result.ofFailure(
         ErrorCode.RANGE_UNAVAILABLE,
-        "the topic's shard holds segmentBytes=%d and producerStateBytes=%d, and metadata.state.bytes leaves %d for each"
+        "the topic's shard holds segmentBytes=%d and producerStateBytes=%d, and metadata.state.bytes and state.bytes leave %d for each"
             .formatted(memory.getSegmentBytes(), memory.getProducerStateBytes(), budgetBytes));
   }
 

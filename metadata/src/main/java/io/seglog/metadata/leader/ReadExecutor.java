@@ -137,6 +137,7 @@ final class ReadExecutor {
                           OperationResult.newBuilder()
                               .setShardHealth(
                                   health.toBuilder()
+                                      .setFull(budget.isFull())
                                       .setCommandVersion(state.getAppliedCommandVersion()))
                               .build()
                               .toByteString())));

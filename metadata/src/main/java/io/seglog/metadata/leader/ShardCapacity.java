@@ -48,13 +48,21 @@ final class ShardCapacity {
   }
 
   /**
-   * Returns the limit on segments, and on producer state. It includes a quarter of the share that
-   * no topic can take, so a shard that refuses topics still accepts appends.
+   * Returns the budget for segments, and for producer state. It includes a quarter of the share
+   * that no topic can take, so a shard that refuses topics still accepts appends.
    */
   long computeRangeBudgetBytes(TopicTable topics) {
-    long shareBytes = computeShareBytes();
+    return computeRangeBudgetBytes(topics, computeShareBytes());
+  }
+
+  private static long computeRangeBudgetBytes(TopicTable topics, long shareBytes) {
     long usedBytes = estimateStateBytes(topics) - topics.getRangeMemory().getTotalBytes();
     return shareBytes / 4 + Math.max(0, shareBytes - usedBytes);
+  }
+
+  /** Returns the budget of a broker's only shard, which no change of membership lowers. */
+  long computeMaxRangeBudgetBytes(TopicTable topics) {
+    return computeRangeBudgetBytes(topics, stateBytes);
   }
 
   /**

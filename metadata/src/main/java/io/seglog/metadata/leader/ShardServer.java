@@ -41,6 +41,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "shard_state_bytes",
             "Estimated heap of the hosted shards.",
             () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "shard_full_leaders",
+            "Shards led by this broker that refuse segments or seals for lack of memory.",
+            () -> shardsById.values().stream().filter(HostedShard::isFullLeader).count());
     // The data loops add the segments for which a replica is alive.
     rpc.getEnvironment()
         .metrics()

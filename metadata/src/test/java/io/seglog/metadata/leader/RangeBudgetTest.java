@@ -50,6 +50,7 @@ class RangeBudgetTest {
     sealWithProducerState(0, 20_000);
 
     assertFailure(sealWithProducerState(1, 8000), ErrorCode.RANGE_UNAVAILABLE);
+    assertThat(cluster.sumMetric("shard_full_leaders")).isEqualTo(1);
     assertThat(sealWithProducerState(2, 100).isSuccess()).isTrue();
     cluster.runForSeconds(570);
     assertThat(getRange(0).getProducerState().size()).isEqualTo(20_000);

@@ -36,6 +36,7 @@ final class HealthReport {
   private final Set<Integer> unavailableShardIds = new TreeSet<>();
   private final Set<Integer> awaitedVoterIds = new TreeSet<>();
   private final Set<Integer> degradedShardIds = new TreeSet<>();
+  private final Set<Integer> fullShardIds = new TreeSet<>();
   private final Set<Integer> colocatedShardIds = new TreeSet<>();
   private final Set<String> criticalDomains = new TreeSet<>();
   private final List<StalledRange> stalledRanges = new ArrayList<>();
@@ -103,6 +104,9 @@ final class HealthReport {
     members.forEach(member -> storageIds.add(member.getMember().getStorageId()));
     hasUnknownMembers |= members.isEmpty();
     needsCurrentRelease |= shardHealth.getCommandVersion() >= ShardState.COMMAND_VERSION;
+    if (shardHealth.getFull()) {
+      fullShardIds.add(shard.getShardId());
+    }
     stalledRanges.addAll(shardHealth.getStalledRangesList());
     lostSegmentRanges.addAll(shardHealth.getLostSegmentRangesList());
     criticalDomains.addAll(shardHealth.getCriticalDomainsList());
@@ -268,6 +272,14 @@ final class HealthReport {
               ? "wait for the election; if this persists, read the logs of the voters in: seglog"
                   + " shard list"
               : describeAwaitedBrokers(awaitedVoterIds));
+    }
+    if (!fullShardIds.isEmpty()) {
+      addProblem(
+          true,
+          "shards at the limit of metadata.state.bytes, which refuse new segments: "
+              + formatIds(fullShardIds),
+          "shorten retention, trim or delete topics, or raise the heap size or"
+              + " metadata.state.bytes");
     }
     if (!degradedShardIds.isEmpty()) {
       addProblem(

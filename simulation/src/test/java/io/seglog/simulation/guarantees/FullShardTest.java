@@ -9,26 +9,26 @@ import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Problem;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.server.BrokerSettings;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The segments of a shard approach its share of {@code metadata.state.bytes}. */
 class FullShardTest {
   private static final int RANGE_COUNT = 100;
 
-  private final ClusterFixture fixture =
-      new ClusterFixture(
-          5, 5, settings -> settings.withValue(MetadataSettings.STATE_BYTES, "192KiB"));
-  private final ProducerCore producer =
-      new ProducerCore(
-          fixture.client, ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(10)));
+  private ClusterFixture fixture;
+  private ProducerCore producer;
 
   @Test
   void acceptsAppendsBelowLimit() {
@@ -38,7 +38,6 @@ class FullShardTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void acceptsAppendsAfterSixthBrokerJoins() {
     fillShardPartly();
 
@@ -49,21 +48,94 @@ class FullShardTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void exceedsShareOnlyWhileFollowerHasMemory() {
+    int shardId = fillShardPartly().getShardId();
+    addSegmentsToEachRange(3);
+    SimulatedBroker follower = findShardFollower(shardId);
+    var addedBytes = new AtomicLong(follower.getSettings().getValue(BrokerSettings.STATE_BYTES));
+    follower
+        .getMachine()
+        .getProcess()
+        .getMetrics()
+        .registerGauge("shard_state_bytes", "Simulates other shards.", addedBytes::get);
+    fixture.runSeconds(3);
+
+    assertThat(addSegmentToEachRange()).hasSize(RANGE_COUNT);
+    assertFullShardIsReported();
+
+    addedBytes.set(0);
+    fixture.runSeconds(3);
+
+    assertNoFullShardIsReported();
+    assertThat(addSegmentToEachRange()).isEmpty();
+  }
+
+  @Test
   void reportsRefusedAppendsInHealth() {
-    fillShardPartly();
+    fillShardPartly(/* shardCount= */ 1, "64KiB");
 
     fixture.waitUntil(() -> !addSegmentToEachRange().isEmpty());
 
-    assertThat(fixture.getHealth().getProblemsList()).anyMatch(Problem::getUnavailable);
+    assertFullShardIsReported();
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+
+    assertNoFullShardIsReported();
   }
 
-  /** Stores 1,100 segments. A leader that hosts three shards admits about 1,500. */
-  private void fillShardPartly() {
-    fixture.<TopicInfo>requireSuccess(callback ->
-        fixture.admin.createTopic(TOPIC, RANGE_COUNT, Map.of("segment.ms", "1000"), callback));
-    for (int i = 0; i < 11; i++) {
-      addSegmentToEachRange();
+  private void assertFullShardIsReported() {
+    assertThat(fixture.getHealth().getProblemsList())
+        .filteredOn(Problem::getUnavailable)
+        .anyMatch(problem -> problem.getDescription().contains("metadata.state.bytes"));
+    assertThat(countFullShards()).isEqualTo(1);
+  }
+
+  private void assertNoFullShardIsReported() {
+    assertThat(fixture.getHealth().getProblemsList()).noneMatch(Problem::getUnavailable);
+    assertThat(countFullShards()).isZero();
+  }
+
+  private long countFullShards() {
+    return fixture.cluster.getBrokers().stream()
+        .mapToLong(broker -> ClusterFixture.getMetric(broker, "shard_full_leaders"))
+        .sum();
+  }
+
+  private SimulatedBroker findShardFollower(int shardId) {
+    ShardInfo shard = fixture.getShard(shardId);
+    return fixture.cluster.getBrokers().stream()
+        .filter(broker ->
+            shard.getVoterIdsList().contains(broker.getId())
+                && broker.getId() != shard.getLeaderId())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** The leader of the topic's shard hosts three shards. */
+  private TopicInfo fillShardPartly() {
+    return fillShardPartly(/* shardCount= */ 5, "192KiB");
+  }
+
+  /** Starts five brokers and stores 1,100 segments. A share of 64 KiB holds about 1,300. */
+  private TopicInfo fillShardPartly(int shardCount, String stateBytes) {
+    fixture =
+        new ClusterFixture(
+            5,
+            shardCount,
+            settings -> settings.withValue(MetadataSettings.STATE_BYTES, stateBytes));
+    producer =
+        new ProducerCore(
+            fixture.client, ProducerConfig.DEFAULT.withDeliveryTimeout(Duration.ofSeconds(10)));
+    TopicInfo topic =
+        fixture.requireSuccess(callback ->
+            fixture.admin.createTopic(TOPIC, RANGE_COUNT, Map.of("segment.ms", "1000"), callback));
+    addSegmentsToEachRange(11);
+    return topic;
+  }
+
+  private void addSegmentsToEachRange(int segmentCount) {
+    for (int i = 0; i < segmentCount; i++) {
+      assertThat(addSegmentToEachRange()).isEmpty();
     }
   }
 
