@@ -144,7 +144,7 @@ public final class ConsumeCommand implements Callable<Integer> {
             ? new StartPosition.AtTimestamp(getStartTimestamp())
             : StartPosition.ofOffset(start.offset);
     try (SeglogClient client = options.connectClient()) {
-      new GroupReader(this, client, groupName).printRecords(initialPosition, output);
+      new GroupReader(this, client, groupName, terminal).printRecords(initialPosition, output);
     }
   }
 

@@ -1,8 +1,10 @@
 package io.seglog.cli.command;
 
+import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.AssignmentException;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.group.GroupConsumer;
@@ -28,6 +30,7 @@ final class GroupReader {
   private final ConsumeCommand command;
   private final SeglogClient client;
   private final String group;
+  private final Terminal terminal;
 
   /**
    * The offsets that the group must reach for {@code --until-end}, in the ranges that have records.
@@ -52,10 +55,11 @@ final class GroupReader {
   private long lastProgressNanos = System.nanoTime();
   private long remainingRecordCount;
 
-  GroupReader(ConsumeCommand command, SeglogClient client, String group) {
+  GroupReader(ConsumeCommand command, SeglogClient client, String group, Terminal terminal) {
     this.command = command;
     this.client = client;
     this.group = group;
+    this.terminal = terminal;
     remainingRecordCount = command.maxRecordCount;
   }
 
@@ -75,7 +79,7 @@ final class GroupReader {
     while (!isFinished && remainingRecordCount > 0) {
       try (GroupConsumer consumer = joinGroup(config)) {
         while (!isFinished && remainingRecordCount > 0) {
-          List<ConsumerRecord> records = consumer.poll(POLL_TIMEOUT);
+          List<ConsumerRecord> records = pollRecords(consumer);
           if (records.size() >= remainingRecordCount) {
             recordCommittedRanges();
           }
@@ -107,6 +111,27 @@ final class GroupReader {
     return consumer;
   }
 
+  /** Warns of each out-of-range position, which {@code consumer} resets to the earliest record. */
+  private List<ConsumerRecord> pollRecords(GroupConsumer consumer) {
+    while (true) {
+      try {
+        return consumer.poll(POLL_TIMEOUT);
+      } catch (AssignmentException e) {
+        if (e.getCode() != ErrorCode.OFFSET_OUT_OF_RANGE || isAtInitialOffset(e.getRange())) {
+          throw e;
+        }
+        terminal.printMessage("Warning: " + e.getMessage() + "; continuing at the earliest record");
+      }
+    }
+  }
+
+  /** Returns whether the position in {@code range} is the value of {@code --from-offset}. */
+  private boolean isAtInitialOffset(TopicRange range) {
+    return command.start.offset != null
+        && !printedEndOffsets.containsKey(range)
+        && !fetchOffsets().containsKey(range);
+  }
+
   /**
    * Waits until {@code consumer} owns the ranges whose printed records are not committed, and
    * returns their offsets. Throws {@code cause} after {@code --timeout}, or if those offsets would
@@ -116,7 +141,7 @@ final class GroupReader {
       GroupConsumer consumer, TopicInfo topic, SeglogException cause) {
     var offsets = new HashMap<>(printedEndOffsets);
     do {
-      consumer.poll(POLL_TIMEOUT);
+      pollRecords(consumer);
       Map<TopicRange, Long> stored = fetchOffsets();
       offsets.entrySet().removeIf(end -> stored.getOrDefault(end.getKey(), 0L) >= end.getValue());
       boolean wasReset =

@@ -70,6 +70,27 @@ class GroupClientsTest {
   }
 
   @Test
+  void warnsOnceAndContinuesAtEarliestRecordAfterTrimPassesCommit() {
+    runCommand("consume NAME --group NAME --from-beginning --max-records 1").requireSuccess();
+    cluster.getAdmin().trimRange(range, 2).join();
+
+    CommandResult firstRun = runCommand("consume NAME --group NAME --until-end");
+    CommandResult secondRun = runCommand("consume NAME --group NAME --until-end");
+
+    assertThat(firstRun.requireSuccess()).isEqualTo("c\nd\n");
+    assertThat(firstRun.error()).containsOnlyOnce("earliest record");
+    assertThat(secondRun.requireSuccess() + secondRun.error()).isEmpty();
+  }
+
+  @Test
+  void rejectsInitialOffsetBelowStartOffset() {
+    cluster.getAdmin().trimRange(range, 2).join();
+
+    runCommand("consume NAME --group NAME --from-offset 1 --until-end")
+        .requireFailure(1, "valid offsets");
+  }
+
+  @Test
   void commitsInitialPositionSoThatLaterRecordsAreNotSkipped() {
     assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess()).isEmpty();
     cluster.runCommand("produce " + name, "e\n").requireSuccess();
