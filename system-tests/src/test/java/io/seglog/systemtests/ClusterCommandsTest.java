@@ -64,6 +64,19 @@ class ClusterCommandsTest {
   }
 
   @Test
+  void restartsDecommissionedBrokerOnlyWithNewDataDirectory() throws IOException {
+    cluster.runCommand("cluster add --brokers 1").requireSuccess();
+    cluster.runCommand("broker decommission 3").requireSuccess();
+
+    cluster.runCommand("cluster restart --broker 3").requireFailure(1, "broker 3 exited");
+
+    Path dataDirectory = Path.of(cluster.readState().getBroker(3).dataDir());
+    Files.move(dataDirectory, dataDirectory.resolveSibling("decommissioned"));
+    cluster.runCommand("cluster restart --broker 3").requireSuccess();
+    assertThat(findProcesses()).hasSize(4);
+  }
+
+  @Test
   void usesOnlyTheFilesAndProcessesOfACopiedDirectory(@TempDir Path copy) throws IOException {
     Files.copy(cluster.getDirectory().resolve("cluster.json"), copy.resolve("cluster.json"));
 

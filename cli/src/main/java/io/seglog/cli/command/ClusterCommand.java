@@ -10,7 +10,6 @@ import io.seglog.security.SecuritySettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -171,7 +170,7 @@ public final class ClusterCommand {
               description = "Id of the broker.")
           int brokerId,
       @Mixin LocalOptions options) {
-    ClusterState state = openCluster(options).restartBrokers(List.of(brokerId), options.timeout);
+    ClusterState state = openCluster(options).restartMember(brokerId, options.timeout);
     terminal.printResult(
         options.json,
         state,

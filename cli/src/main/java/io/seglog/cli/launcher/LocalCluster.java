@@ -100,13 +100,26 @@ public final class LocalCluster {
 
   /** Stops the brokers as {@link #stopBrokers} does, starts them, and waits until they listen. */
   public ClusterState restartBrokers(List<Integer> brokerIds, Duration gracePeriod) {
+    return restartProcesses(brokerIds, gracePeriod, _ -> {});
+  }
+
+  /** Like {@link #restartBrokers}, but fails if the cluster has removed the broker. */
+  public ClusterState restartMember(int brokerId, Duration gracePeriod) {
+    return restartProcesses(
+        List.of(brokerId),
+        gracePeriod,
+        monitor -> monitor.waitForReadmission(brokerId, findRunningBrokers(readState())));
+  }
+
+  private ClusterState restartProcesses(
+      List<Integer> brokerIds, Duration gracePeriod, ReadinessCheck readiness) {
     return changeExistingState(() -> {
       ClusterState state = stopProcesses(brokerIds, gracePeriod);
       startProcesses(
           state,
           brokerIds.stream().map(state::getBroker).toList(),
           /* refusalsTolerated= */ false,
-          _ -> {});
+          readiness);
     });
   }
 

@@ -130,6 +130,37 @@ final class StartupMonitor {
         });
   }
 
+  /**
+   * Waits until a peer in {@code runningBrokers} lists {@code brokerId} as a member. A removed
+   * broker listens before it either exits or joins with a new data directory. Also returns if no
+   * peer answers, or the cluster is not initialized.
+   */
+  void waitForReadmission(int brokerId, List<LocalBroker> runningBrokers) {
+    List<String> peerAddresses =
+        runningBrokers.stream()
+            .filter(broker -> broker.id() != brokerId)
+            .map(LocalBroker::address)
+            .toList();
+    if (peerAddresses.isEmpty()) {
+      return;
+    }
+    waitForReply(
+        "the cluster to admit broker " + brokerId,
+        String.join(",", peerAddresses),
+        client -> {
+          DescribeClusterResponse cluster =
+              client
+                  .getAdmin()
+                  .describeCluster()
+                  .exceptionally(_ -> DescribeClusterResponse.getDefaultInstance())
+                  .join();
+          return cluster.getShardsCount() == 0
+              || cluster.getBrokersList().stream()
+                  .anyMatch(
+                      broker -> broker.getInfo().getBrokerId() == brokerId && !broker.getLost());
+        });
+  }
+
   private void waitForReply(String stage, String bootstrap, Predicate<SeglogClient> condition) {
     try (var client =
         SeglogClient.connect(
