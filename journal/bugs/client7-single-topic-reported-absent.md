@@ -15,6 +15,7 @@ that routing ignores, so a lookup sees an error in either.
 
 **Failed attempts:** None.
 
-**Cost:** These producers can use an old partition count during the outage, as others do (K8).
+**Cost:** A connection that opens during the outage still stores nothing, because the broker cannot confirm the topic's id. With real sarama, aiokafka and kafka-python, those sends now get
+the retriable `NOT_LEADER_OR_FOLLOWER`. These producers can use an old partition count during the outage, as others do (K8).
 
 **Test:** `StaleRouteHintTest.givesMarkedRoutesToUnrecognizedProducerOfOneTopic`.

@@ -22,6 +22,8 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -65,6 +67,7 @@ public final class GroupSession {
   private final Consumer<Result<Assignment>> listener;
   private final ConcurrencyLimiter commitQueue;
   private final Set<Map.Entry<TopicRange, TopicKey>> ownedRanges = new LinkedHashSet<>();
+  private final List<Runnable> tasksAfterHeartbeat = new ArrayList<>();
   private Assignment assignment = Assignment.NONE;
   private Cancellable heartbeatTimer = Cancellable.NONE;
   private Supplier<Optional<LatestStart>> latestStartSupplier = Optional::empty;
@@ -123,13 +126,22 @@ public final class GroupSession {
     enqueueCommit(owner, request, timeoutNanos, callback);
   }
 
-  /** Sends {@link TopicOffsets#getInitialOffsetsList} once, after all earlier commits. */
+  /**
+   * Sends {@link TopicOffsets#getInitialOffsetsList} once, after all earlier commits. A heartbeat
+   * first reports the member's {@link LatestStart}, which outlasts a deletion of these offsets.
+   */
   void commitInitialOffsets(TopicOffsets offsets, Consumer<Result<GroupOffsetsResponse>> callback) {
-    enqueueCommit(
-        assignment,
-        GroupCommitRequest.newBuilder().setGroup(config.group()).addTopics(offsets),
-        0,
-        callback);
+    var request = GroupCommitRequest.newBuilder().setGroup(config.group()).addTopics(offsets);
+    Assignment owner = assignment;
+    Runnable commit = () -> enqueueCommit(owner, request, 0, callback);
+    if (closeCallback != null) {
+      commit.run();
+      return;
+    }
+    tasksAfterHeartbeat.add(commit);
+    if (!isHeartbeatInFlight) {
+      scheduleHeartbeat(0);
+    }
   }
 
   void setLatestStartSupplier(Supplier<Optional<LatestStart>> latestStartSupplier) {
@@ -151,6 +163,7 @@ public final class GroupSession {
    */
   public void leaveGroup(Runnable callback) {
     closeCallback = callback;
+    takeTasksAfterHeartbeat().forEach(Runnable::run);
     // A join that is in flight could otherwise arrive after the leave.
     if (!isHeartbeatInFlight) {
       scheduleHeartbeat(0);
@@ -226,6 +239,7 @@ public final class GroupSession {
       return;
     }
     isHeartbeatInFlight = true;
+    List<Runnable> tasks = takeTasksAfterHeartbeat();
     context
         .getControlClient()
         .call(
@@ -239,14 +253,21 @@ public final class GroupSession {
               } else {
                 handleRefusal(result.getFailure());
               }
+              tasks.forEach(Runnable::run);
             });
+  }
+
+  private List<Runnable> takeTasksAfterHeartbeat() {
+    List<Runnable> tasks = List.copyOf(tasksAfterHeartbeat);
+    tasksAfterHeartbeat.clear();
+    return tasks;
   }
 
   private void handleResponse(GroupHeartbeatResponse response, long sentAtNanos) {
     epoch = response.getEpoch();
     sessionDeadlineNanos =
         sentAtNanos + TimeUnit.MILLISECONDS.toNanos(response.getSessionTimeoutMillis());
-    scheduleHeartbeat(TimeUnit.MILLISECONDS.toNanos(response.getHeartbeatIntervalMillis()));
+    scheduleHeartbeat(tasksAfterHeartbeat.isEmpty() ? TimeUnit.MILLISECONDS.toNanos(response.getHeartbeatIntervalMillis()) : 0);
     var ranges = new LinkedHashMap<TopicRange, TopicKey>();
     for (TopicAssignment topic : response.getAssignmentList()) {
       topic
