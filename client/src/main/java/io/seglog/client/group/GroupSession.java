@@ -20,9 +20,9 @@ import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -267,7 +267,10 @@ public final class GroupSession {
     epoch = response.getEpoch();
     sessionDeadlineNanos =
         sentAtNanos + TimeUnit.MILLISECONDS.toNanos(response.getSessionTimeoutMillis());
-    scheduleHeartbeat(tasksAfterHeartbeat.isEmpty() ? TimeUnit.MILLISECONDS.toNanos(response.getHeartbeatIntervalMillis()) : 0);
+    scheduleHeartbeat(
+        tasksAfterHeartbeat.isEmpty()
+            ? TimeUnit.MILLISECONDS.toNanos(response.getHeartbeatIntervalMillis())
+            : 0);
     var ranges = new LinkedHashMap<TopicRange, TopicKey>();
     for (TopicAssignment topic : response.getAssignmentList()) {
       topic
