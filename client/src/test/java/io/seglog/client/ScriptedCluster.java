@@ -35,6 +35,7 @@ import io.seglog.runtime.simulated.Simulator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -123,6 +124,7 @@ final class ScriptedCluster {
 
   boolean shardAvailable = true;
   int lookupCount;
+  int routeCount = 1;
   int maxBatchBytes = 1 << 20;
 
   private final List<BatchView> batches = new ArrayList<>();
@@ -221,7 +223,10 @@ final class ScriptedCluster {
         .getTopicBuilder()
         .setTopicId(new TopicId(1, 2).toKey())
         .setConfig(TopicConfig.newBuilder().setMaxBatchBytes(maxBatchBytes))
-        .addRoutes(Route.newBuilder().setEpoch(1).addFollowerIds(1).addFollowerIds(2));
+        .addAllRoutes(
+            Collections.nCopies(
+                routeCount,
+                Route.newBuilder().setEpoch(1).addFollowerIds(1).addFollowerIds(2).build()));
     return Result.ofValue(result.build());
   }
 

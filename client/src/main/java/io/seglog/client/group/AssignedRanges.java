@@ -61,7 +61,7 @@ final class AssignedRanges {
     consumer = new Consumer(loop, config.consumer());
     loop.removeResource(consumer); // The group consumer closes it, after its own last use.
     admin = new Admin(loop);
-    initialPositions = new InitialPositions(admin, new GroupAdmin(loop), config, initialCommitter);
+    initialPositions = new InitialPositions(loop, admin, config, initialCommitter);
   }
 
   /** Thread-safe. */

@@ -3,16 +3,20 @@ package io.seglog.client.group;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.client.admin.Admin;
+import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.LatestStart.InitialRanges;
 import io.seglog.protocol.message.TopicOffsets;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +24,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -37,6 +44,9 @@ final class InitialPositions {
       Map<TopicRange, Long> committedOffsets,
       Function<TopicRange, StartPosition> initialPosition) {}
 
+  private static final long STALL_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final ClientLoop loop;
   private final Admin admin;
   private final GroupAdmin groupAdmin;
   private final GroupConsumerConfig config;
@@ -48,12 +58,13 @@ final class InitialPositions {
   private final Map<String, InitialRanges> initialRangesByTopic = new ConcurrentHashMap<>();
 
   InitialPositions(
+      ClientLoop loop,
       Admin admin,
-      GroupAdmin groupAdmin,
       GroupConsumerConfig config,
       Function<TopicOffsets, CompletableFuture<?>> committer) {
+    this.loop = loop;
     this.admin = admin;
-    this.groupAdmin = groupAdmin;
+    groupAdmin = new GroupAdmin(loop);
     this.config = config;
     this.committer = committer;
     if (startsAtLatest()) {
@@ -104,22 +115,43 @@ final class InitialPositions {
         });
   }
 
-  /** Omits a range whose lookup fails, because it must not block the others permanently. */
+  /** Omits a range whose lookup fails or stalls, because it must not block the others. */
   private CompletableFuture<?> commitEndOffsets(String topic, InitialRanges ranges) {
-    var request =
-        CompletableFuture.completedFuture(
-            TopicOffsets.newBuilder().setTopic(topic).setTopicId(ranges.getTopicId()));
+    var lookups = new ArrayList<CompletableFuture<List<CommittedOffset>>>();
     for (int index = 0; index < ranges.getRangeCount(); index++) {
       var offset = CommittedOffset.newBuilder().setRangeIndex(index);
-      request =
-          request.thenCombine(
-              admin
-                  .findOffset(new TopicRange(topic, index), ClientMethods.LATEST_TIMESTAMP)
-                  .thenApply(end -> List.of(offset.setOffset(end.getOffset()).build()))
-                  .exceptionally(_ -> List.of()),
-              TopicOffsets.Builder::addAllInitialOffsets);
+      lookups.add(
+          admin
+              .findOffset(new TopicRange(topic, index), ClientMethods.LATEST_TIMESTAMP)
+              .thenApply(end -> List.of(offset.setOffset(end.getOffset()).build()))
+              .exceptionally(_ -> List.of()));
     }
-    return request.thenCompose(offsets -> committer.apply(offsets.build()));
+    return CompletableFuture.anyOf(
+            CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new)),
+            loop.<Empty>submitOperation(callback -> awaitStall(lookups, 0, callback)))
+        .thenCompose(_ -> {
+          var request = TopicOffsets.newBuilder().setTopic(topic).setTopicId(ranges.getTopicId());
+          lookups.forEach(lookup -> request.addAllInitialOffsets(lookup.getNow(List.of())));
+          return committer.apply(request.build());
+        });
+  }
+
+  /** Runs {@code callback} once some {@code lookups} are done, but none in the last interval. */
+  private void awaitStall(
+      List<? extends Future<?>> lookups, long previousDoneCount, Consumer<Result<Empty>> callback) {
+    loop.getContext()
+        .getEnvironment()
+        .eventLoop()
+        .schedule(
+            STALL_CHECK_INTERVAL_NANOS,
+            () -> {
+              long doneCount = lookups.stream().filter(Future::isDone).count();
+              if (doneCount > 0 && doneCount == previousDoneCount) {
+                callback.accept(Result.DONE);
+              } else {
+                awaitStall(lookups, doneCount, callback);
+              }
+            });
   }
 
   private CompletableFuture<InitialRanges> getInitialTopic(String topic) {
@@ -134,23 +166,33 @@ final class InitialPositions {
   private CompletableFuture<InitialRanges> fetchInitialTopic(String topic) {
     return groupAdmin
         .fetchOffsetsResponse(config.group(), topic)
+        .thenCompose(this::selectInitialRangeCount)
         .exceptionallyCompose(cause ->
-            cause instanceof SeglogException e && e.getCode() == ErrorCode.UNKNOWN_TOPIC
+            cause.getCause() instanceof SeglogException e && e.getCode() == ErrorCode.UNKNOWN_TOPIC
                 ? CompletableFuture.completedFuture(
-                    GroupOffsetsResponse.newBuilder()
-                        .addTopics(TopicOffsets.newBuilder().setTopic(topic))
-                        .build())
+                    TopicOffsets.newBuilder().setTopic(topic).build())
                 : CompletableFuture.failedFuture(cause))
-        .thenApply(response -> {
-          TopicOffsets current = response.getTopics(0);
-          boolean hasOffsets = !GroupOffsetMessages.readOffsets(response).isEmpty();
-          return updateInitialRanges(
-              InitialRanges.newBuilder()
-                  .setTopicId(current.getTopicId())
-                  .setRangeCount(hasOffsets ? 0 : current.getRangeCount())
-                  .build(),
-              current);
-        });
+        .thenApply(current ->
+            updateInitialRanges(
+                InitialRanges.newBuilder()
+                    .setTopicId(current.getTopicId())
+                    .setRangeCount(current.getRangeCount())
+                    .build(),
+                current));
+  }
+
+  /** Returns the only topic of {@code response}, with a range count of 0 if it has offsets. */
+  private CompletableFuture<TopicOffsets> selectInitialRangeCount(GroupOffsetsResponse response) {
+    TopicOffsets.Builder topic = response.getTopics(0).toBuilder();
+    if (!GroupOffsetMessages.readOffsets(response).isEmpty()) {
+      topic.setRangeCount(0);
+    } else if (topic.getRangeCount() == 0) {
+      // A coordinator of release 0.1 omits range_count.
+      return admin
+          .lookupTopic(topic.getTopic())
+          .thenApply(info -> topic.setRangeCount(info.getRoutesCount()).build());
+    }
+    return CompletableFuture.completedFuture(topic.build());
   }
 
   /**
