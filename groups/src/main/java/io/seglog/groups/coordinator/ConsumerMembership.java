@@ -74,6 +74,8 @@ public record ConsumerMembership(HostedGroup group) {
     }
     if (request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
       group.getClassicMembership().checkConvertible();
+    } else {
+      group.getInstanceIdValidator().checkMember(request.memberId(), request.instanceId());
     }
     // A null field means that its value has not changed.
     Subscription previous = group.getMembers().getSubscription(request.memberId());

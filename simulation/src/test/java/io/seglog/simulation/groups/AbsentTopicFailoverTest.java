@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.Empty;
 import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,31 @@ class AbsentTopicFailoverTest {
             });
 
     assertThat(error).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  /** A KIP-848 member's id changes only with a restart of its instance. */
+  @Test
+  void keepsKip848InstanceThatRestartedDuringPause() {
+    var join =
+        GroupRequests.createJoin()
+            .setInstanceId("instance")
+            .setSubscribedTopicNames(List.of(TOPIC));
+    cluster.connectKafkaClient().callApi(join, 1);
+    var process = cluster.getCoordinator().getMachine().getProcess();
+    process.setPaused(true);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    var joined =
+        (ConsumerGroupHeartbeatResponseData)
+            cluster.connectKafkaClient().callApi(join.setMemberId("restarted"), 1);
+    assertThat(Errors.forCode(joined.errorCode())).isEqualTo(Errors.NONE);
+    process.setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    var response =
+        (ConsumerGroupHeartbeatResponseData)
+            cluster.connectKafkaClient().callApi(join.setMemberEpoch(joined.memberEpoch()), 1);
+
+    assertThat(Errors.forCode(response.errorCode())).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
   }
 
   @ParameterizedTest
