@@ -7,6 +7,7 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupRelease;
@@ -156,7 +157,8 @@ final class GroupTable {
 
   /** Succeeds once this broker holds the group. A copy that {@code holder} then has is outdated. */
   void acceptOffer(String name, Member holder, int generation, Consumer<Result<Empty>> callback) {
-    Result<Empty> ownership = context.locator().checkLocalCoordinator(name);
+    Result<Empty> ownership =
+        context.locator().checkLocalCoordinator(name).flatMap(_ -> checkLibrary());
     HostedGroup local = groupsByName.get(name);
     if (ownership.isFailure()) {
       callback.accept(ownership);
@@ -183,9 +185,17 @@ final class GroupTable {
     return groupsByName.containsKey(name) ? Result.DONE : Result.ofFailure(HostedGroup.DISCARDED);
   }
 
+  /** Loading the library adds a shutdown hook, which throws once the JVM is shutting down. */
+  private Result<Empty> checkLibrary() {
+    return factory == null
+            && context.locator().membership().getLocalMember().state() == BrokerState.STOPPING
+        ? Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the broker is stopping")
+        : Result.DONE;
+  }
+
   private Result<Empty> checkCapacity() {
     return context.memory().hasCapacity(HostedGroup.BASE_SIZE_BYTES)
-        ? Result.DONE
+        ? checkLibrary()
         : Result.ofFailure(MemoryAccount.EXHAUSTED);
   }
 
@@ -199,7 +209,8 @@ final class GroupTable {
     search.takeGroup(
         name,
         candidates,
-        result -> {
+        release -> {
+          Result<GroupRelease> result = checkLibrary().flatMap(_ -> release);
           Runnable resumption = () -> resumeRequests(name, result.flatMap(_ -> Result.DONE));
           GroupSnapshot copy = result.isSuccess() ? takeCopy(name, result.getValue()) : null;
           if (result.isSuccess() && result.getValue().hasSnapshot()) {
