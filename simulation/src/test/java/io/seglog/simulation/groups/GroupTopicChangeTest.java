@@ -196,7 +196,6 @@ class GroupTopicChangeTest {
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isZero();
   }
 
-  /** The marks are only in memory. */
   @Test
   void startsMemberAtFirstRecordAfterAllBrokersCrashedTogetherDuringAbsence() {
     leaveGroupAfterDeletion(6);
@@ -240,6 +239,26 @@ class GroupTopicChangeTest {
     cluster.simulator.runFor(Duration.ofSeconds(10));
 
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(expectedOffset);
+  }
+
+  /** The crashed coordinator's {@code groups.hints} still has the id of the deleted topic. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void givesNoOffsetIfMemberLeftBeforeDeletionWhileCoordinatorWasDown() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(6));
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    coordinator.getMachine().killProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    member.reconnect(JAVA);
+    member.leaveGroup();
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    deleteTopic();
+    restartBrokers(List.of(coordinator));
+    long offset = fetchOffsetOfNewMemberAfterCreation();
+
+    assertAll(() -> assertThat(offset).isEqualTo(-1));
   }
 
   @Test
