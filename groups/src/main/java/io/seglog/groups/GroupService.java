@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.coordinator.GroupHandover;
+import io.seglog.groups.query.DefaultOffsetReader;
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.LagReader;
 import io.seglog.groups.query.OffsetReader;
@@ -35,6 +36,8 @@ import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -173,6 +176,14 @@ public final class GroupService {
             callback.accept(result);
           }
         });
+  }
+
+  /** As {@link DefaultOffsetReader#addDefaultOffsets}. */
+  public void addDefaultOffsets(
+      GroupOffsetsResponse offsets,
+      Map<String, Set<Integer>> indexesByTopic,
+      Consumer<GroupOffsetsResponse> callback) {
+    new DefaultOffsetReader(shards).addDefaultOffsets(offsets, indexesByTopic, callback);
   }
 
   /**

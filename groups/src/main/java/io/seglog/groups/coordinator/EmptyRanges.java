@@ -4,8 +4,6 @@ import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.EmptyRangesSnapshot;
-import io.seglog.protocol.message.ListSegments;
-import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
@@ -131,24 +129,19 @@ final class EmptyRanges {
     isReadInFlight = true;
     TopicKey checkedTopicId = topicId;
     RangeKey range = TopicId.fromKey(topicId).getRangeId(uncheckedIndexes.removeFirst()).toKey();
-    shards
-        .metadata()
-        .submitOperation(
-            Operation.newBuilder()
-                .setListSegments(ListSegments.newBuilder().setRange(range).setLimit(1))
-                .build(),
-            ShardAccess.TIMEOUT_NANOS,
-            result -> {
-              isReadInFlight = false;
-              if (!checkedTopicId.equals(topicId)) {
-                checkNextRange();
-              } else if (result.isFailure()) {
-                uncheckedIndexes.add(range.getIndex());
-              } else {
-                recordRange(range.getIndex(), result.getValue().getSegmentPage());
-                checkNextRange();
-              }
-            });
+    shards.readFirstSegment(
+        range,
+        result -> {
+          isReadInFlight = false;
+          if (!checkedTopicId.equals(topicId)) {
+            checkNextRange();
+          } else if (result.isFailure()) {
+            uncheckedIndexes.add(range.getIndex());
+          } else {
+            recordRange(range.getIndex(), result.getValue());
+            checkNextRange();
+          }
+        });
   }
 
   private void recordRange(int index, SegmentPage page) {

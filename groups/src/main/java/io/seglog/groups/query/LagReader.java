@@ -14,8 +14,6 @@ import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupMember;
 import io.seglog.protocol.message.GroupSummary;
 import io.seglog.protocol.message.GroupTopicSummary;
-import io.seglog.protocol.message.ListSegments;
-import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeLag;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicAssignment;
@@ -183,17 +181,10 @@ public final class LagReader {
       callback.accept(Result.ofValue(endOffset - committedOffset));
       return;
     }
-    shards
-        .metadata()
-        .submitOperation(
-            Operation.newBuilder()
-                .setListSegments(ListSegments.newBuilder().setRange(rangeId.toKey()).setLimit(1))
-                .build(),
-            ShardAccess.TIMEOUT_NANOS,
-            result ->
-                callback.accept(
-                    result.map(value ->
-                        countOffsets(value.getSegmentPage(), committedOffset, endOffset))));
+    shards.readFirstSegment(
+        rangeId.toKey(),
+        result ->
+            callback.accept(result.map(page -> countOffsets(page, committedOffset, endOffset))));
   }
 
   /** Counts the retained offsets in an interval that lie in no gap of an unclean seal. */

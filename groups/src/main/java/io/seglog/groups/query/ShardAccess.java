@@ -8,6 +8,11 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.ListSegments;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.SegmentPage;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget;
 import java.util.ArrayList;
@@ -81,6 +86,16 @@ public record ShardAccess(
                 callback.accept(Result.DONE);
               }
             }));
+  }
+
+  /** Reads the start offset, the route and the first segment of {@code range}. */
+  public void readFirstSegment(RangeKey range, Consumer<Result<SegmentPage>> callback) {
+    metadata.submitOperation(
+        Operation.newBuilder()
+            .setListSegments(ListSegments.newBuilder().setRange(range).setLimit(1))
+            .build(),
+        TIMEOUT_NANOS,
+        result -> callback.accept(result.map(OperationResult::getSegmentPage)));
   }
 
   static List<String> describeGaps(Listing<?> listing) {

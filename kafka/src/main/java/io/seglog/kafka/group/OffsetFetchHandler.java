@@ -99,12 +99,9 @@ record OffsetFetchHandler(
       }
     }
     readOffsets(
-        GroupFetchRequest.newBuilder()
-            .setGroup(group.groupId())
-            .addAllTopics(partitionsByTopic.keySet())
-            .build(),
-        fetched -> {
-          Result<GroupOffsetsResponse> result = fetched.flatMap(this::reserveMemory);
+        group.groupId(),
+        partitionsByTopic,
+        result -> {
           boolean failsByPartition =
               library == ClientLibrary.LIBRDKAFKA
                   && version >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS
@@ -123,13 +120,28 @@ record OffsetFetchHandler(
 
   /** Java consumers before 2.2 fetch the offsets of the empty group id if they have no group. */
   private void readOffsets(
-      GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    if (request.getGroup().isEmpty()) {
+      String group,
+      Map<String, Set<Integer>> partitionsByTopic,
+      Consumer<Result<GroupOffsetsResponse>> callback) {
+    Consumer<Result<GroupOffsetsResponse>> addDefaults =
+        Result.forwardFailure(
+            callback,
+            offsets ->
+                groups.addDefaultOffsets(
+                    offsets,
+                    partitionsByTopic,
+                    completed -> callback.accept(Result.ofValue(completed))));
+    if (group.isEmpty()) {
       var response = GroupOffsetsResponse.newBuilder();
-      request.getTopicsList().forEach(name -> response.addTopicsBuilder().setTopic(name));
-      callback.accept(Result.ofValue(response.build()));
+      partitionsByTopic.keySet().forEach(name -> response.addTopicsBuilder().setTopic(name));
+      callback.accept(reserveMemory(response.build()));
     } else {
-      groups.fetchOffsets(request, callback);
+      groups.fetchOffsets(
+          GroupFetchRequest.newBuilder()
+              .setGroup(group)
+              .addAllTopics(partitionsByTopic.keySet())
+              .build(),
+          result -> addDefaults.accept(result.flatMap(this::reserveMemory)));
     }
   }
 
@@ -184,28 +196,10 @@ record OffsetFetchHandler(
                           .map(index ->
                               isFailed
                                   ? createUnstablePartition(index)
-                                  : createPartition(
-                                      index,
-                                      offsetsByIndex.getOrDefault(
-                                          index, getDefaultOffset(topic, index))))
+                                  : createPartition(index, offsetsByIndex.get(index)))
                           .toList()));
     }
     return Result.ofValue(response);
-  }
-
-  /**
-   * A leader with outdated metadata can assign an absent range. Its owner must get no position:
-   * Java retries the refused commit before each join, for {@code max.poll.interval.ms}.
-   */
-  private static @Nullable CommittedOffset getDefaultOffset(TopicOffsets topic, int index) {
-    if (topic.containsResumeOffsetsByIndex(index)) {
-      return CommittedOffset.newBuilder()
-          .setOffset(topic.getResumeOffsetsByIndexOrThrow(index))
-          .build();
-    }
-    return topic.getStartsAtFirstRecord() && index >= 0 && index < topic.getRangeCount()
-        ? CommittedOffset.newBuilder().setOffset(0).build()
-        : null;
   }
 
   private static OffsetFetchResponsePartitions createUnstablePartition(int index) {

@@ -8,7 +8,6 @@ import io.seglog.protocol.message.Empty;
 import java.time.Duration;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A member that is given an offset below the start applies {@code auto.offset.reset}. */
 class TrimmedSuccessorTest {
@@ -18,7 +17,6 @@ class TrimmedSuccessorTest {
   private final GroupCluster cluster = new GroupCluster(3);
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void startsMemberAtFirstRetainedRecordOfRecreatedTopic() {
     cluster.createTopic(TOPIC, 1);
     var member = new ClassicMember(cluster, JAVA, TOPIC);
