@@ -1,6 +1,6 @@
 # A native reset of an active group fails with the wrong error
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by:** the model-run clients and connectors check.
 
@@ -9,6 +9,10 @@
 
 **Cause:** The ticket request of `OffsetReset` has no offsets, so `OffsetCommit.checkTopic` takes it for a deletion of offsets.
 
-**Possible fix:** Refuse a native request without offsets as `GROUP_NOT_EMPTY`.
+**Fix:** The coordinator treats a native request without offsets as a reset. Only a Kafka deletion sets `skips_absent_ranges` and can be empty too.
 
-**Test:** `GroupResetErrorTest` is expected to fail.
+**Failed attempts:** None.
+
+**Cost:** None.
+
+**Test:** `GroupResetErrorTest` failed without the fix.

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.ApiException;
@@ -46,6 +47,9 @@ public final class ClassicMembership {
   private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
 
   private static final MemberClient LEAVE_CLIENT = new MemberClient("", "", 3);
+
+  /** Clients that send this JoinGroup version keep their id after {@code REBALANCE_IN_PROGRESS}. */
+  private static final int FIRST_JOIN_VERSION_WITH_RETAINED_ID = 5;
 
   /** A report can be lost, but an assignor may also omit a topic on purpose. */
   private static final int MAX_OMISSION_REPORT_COUNT = 3;
@@ -190,17 +194,7 @@ public final class ClassicMembership {
     group.getTopics().flushAvailableSessions(() -> callback.accept(response));
   }
 
-  /** Refuses a delayed request of a member that has since joined on another broker. */
   void handleForwardedLeave(ClassicLeaveRequest request, Consumer<Errors> callback) {
-    if (group
-        .getMembers()
-        .findMember(request.getMemberId())
-        .filter(
-            member -> member.joinBrokerId != null && member.joinBrokerId != request.getReceiverId())
-        .isPresent()) {
-      callback.accept(Errors.NOT_COORDINATOR);
-      return;
-    }
     var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(request.getMemberId());
     try {
       leaveGroup(
@@ -231,6 +225,12 @@ public final class ClassicMembership {
     }
     if (response.getKafkaErrorCode() == Errors.NONE.code()) {
       checkAssignment(member.getMemberId(), request.getToleratesUnavailableRanges(), response);
+      GroupMembers.MemberState state = group.getMembers().getMember(member.getMemberId());
+      state.hasRefusedCommit &= response.getKafkaErrorCode() != Errors.NONE.code();
+      if (request.getToleratesUnavailableRanges()) {
+        // No broker forwards the heartbeats of these libraries.
+        state.joinBrokerId = group.getLocalBrokerId();
+      }
       if (group.getStateMachine().isClassicLeader(member.getMemberId())) {
         reportOutdatedRangeCount(request, response);
         if (request.getToleratesUnavailableRanges() && group.getTopics().takeRecreationReports()) {
@@ -304,13 +304,26 @@ public final class ClassicMembership {
    * A join without a member id may be that of a fenced member, and the rebalance would then wait
    * for its former id. Fenced members own no ranges, so all of them are removed. One that has kept
    * its id gets {@code UNKNOWN_MEMBER_ID}, and joins with a new one.
+   *
+   * <p>Java up to 2.2 and kafka-python 2.0 drop their id after any refused commit. A join of such a
+   * version also removes the refused members with its client id, which is their ids' prefix.
    */
   private void resolveFencedMembers(MemberClient client, String joiningMemberId) {
     if (!joiningMemberId.isEmpty()) {
-      group.getMembers().findMember(joiningMemberId).ifPresent(member -> member.isFenced = false);
+      group
+          .getMembers()
+          .findMember(joiningMemberId)
+          .ifPresent(member -> {
+            member.isFenced = false;
+            member.hasRefusedCommit = false;
+          });
       return;
     }
-    for (String memberId : group.getMembers().listFencedMemberIds()) {
+    Predicate<String> mayBeDiscarded =
+        memberId ->
+            client.requestVersion() < FIRST_JOIN_VERSION_WITH_RETAINED_ID
+                && memberId.startsWith(client.clientId() + "-");
+    for (String memberId : group.getMembers().listFencedMemberIds(mayBeDiscarded)) {
       group.getMembers().getMember(memberId).isFenced = false;
       if (group.getStateMachine().listClassicMemberIds().contains(memberId)) {
         var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId);

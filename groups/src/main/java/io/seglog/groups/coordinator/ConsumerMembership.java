@@ -12,11 +12,13 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.ClassicLeaveRequest;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
+import org.apache.kafka.common.errors.UnreleasedInstanceIdException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -29,6 +31,8 @@ public record ConsumerMembership(HostedGroup group) {
 
   /** The first version in which the client chooses its member id. */
   private static final int NATIVE_REQUEST_VERSION = 1;
+
+  private static final MemberClient LEAVE_CLIENT = new MemberClient("", "", 1);
 
   private static final int LOADING_HEARTBEAT_INTERVAL_MILLIS = 100;
 
@@ -44,6 +48,11 @@ public record ConsumerMembership(HostedGroup group) {
       group.getStateMachine().removeReplacedMember(client, request);
       group.removeDepartedMembers();
       throw e;
+    } catch (UnreleasedInstanceIdException e) {
+      throw mayHaveClosedDuringMove(requireNonNull(request.instanceId()))
+          ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+              "the instance id's member has sent no heartbeat since the group moved")
+          : e;
     }
     if (request.topicPartitions() != null
         && group.getMembers().usesKafkaConsumerProtocol(request.memberId())) {
@@ -61,7 +70,38 @@ public record ConsumerMembership(HostedGroup group) {
         member.commitOrder.recordTicket(client.ticket());
       }
     }
+    group
+        .getMembers()
+        .findMember(request.memberId())
+        .ifPresent(member -> {
+          member.joinBrokerId = group.getLocalBrokerId();
+          member.awaitsFirstHeartbeat = false;
+        });
     return response;
+  }
+
+  /** A client that closes while it looks for the next coordinator sends no leave. */
+  private boolean mayHaveClosedDuringMove(String instanceId) {
+    return group
+        .getStateMachine()
+        .findStaticMemberId(instanceId)
+        .flatMap(group.getMembers()::findMember)
+        .filter(member -> member.awaitsFirstHeartbeat)
+        .isPresent();
+  }
+
+  Errors handleForwardedLeave(ClassicLeaveRequest request) {
+    var heartbeat =
+        new ConsumerGroupHeartbeatRequestData()
+            .setGroupId(request.getGroup())
+            .setMemberId(request.getMemberId())
+            .setMemberEpoch(request.getLeaveEpoch())
+            .setInstanceId(request.hasInstanceId() ? request.getInstanceId() : null);
+    try {
+      return Errors.forCode(applyHeartbeat(LEAVE_CLIENT, heartbeat).errorCode());
+    } catch (ApiException e) {
+      return Errors.forException(e);
+    }
   }
 
   private ConsumerGroupHeartbeatResponseData applyHeartbeat(

@@ -25,6 +25,7 @@ import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * The groups that this broker coordinates. A request for a group that belongs to another broker,
@@ -101,23 +102,29 @@ public final class GroupCoordinator {
                 result.map(group -> group.getClassicMembership().handleHeartbeat(request))));
   }
 
+  /** Refuses a delayed request of a member that has since moved to another broker. */
   public void handleClassicLeave(
       ClassicLeaveRequest request, Consumer<Result<ClassicLeaveResponse>> callback) {
+    Consumer<Errors> respond =
+        error ->
+            callback.accept(
+                Result.ofValue(
+                    ClassicLeaveResponse.newBuilder().setKafkaErrorCode(error.code()).build()));
     acquireGroup(
         request.getGroup(),
         Result.forwardFailure(
             callback,
-            group ->
-                group
-                    .getClassicMembership()
-                    .handleForwardedLeave(
-                        request,
-                        error ->
-                            callback.accept(
-                                Result.ofValue(
-                                    ClassicLeaveResponse.newBuilder()
-                                        .setKafkaErrorCode(error.code())
-                                        .build())))));
+            group -> {
+              if (group
+                  .getMembers()
+                  .usesOtherBroker(request.getMemberId(), request.getReceiverId())) {
+                respond.accept(Errors.NOT_COORDINATOR);
+              } else if (request.getLeaveEpoch() < 0) {
+                respond.accept(group.getConsumerMembership().handleForwardedLeave(request));
+              } else {
+                group.getClassicMembership().handleForwardedLeave(request, respond);
+              }
+            }));
   }
 
   public void commitOffsets(

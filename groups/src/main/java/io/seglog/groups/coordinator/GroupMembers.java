@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -72,8 +73,17 @@ final class GroupMembers {
      */
     boolean isFenced;
 
+    /**
+     * Whether a commit was refused for a deleted or withheld topic since the member's last join or
+     * successful heartbeat. An older client then drops its member id without a LeaveGroup.
+     */
+    boolean hasRefusedCommit;
+
     /** Whether the member is known only from a copy that no shard has validated. */
     boolean isUnvalidated;
+
+    /** Whether the member has sent no KIP-848 heartbeat since it came from another coordinator. */
+    boolean awaitsFirstHeartbeat;
 
     /** The topics that a classic member kept at its last join, or null if they are unknown. */
     @Nullable Set<String> ownedTopics;
@@ -96,7 +106,10 @@ final class GroupMembers {
     /** Null unless the member is a Kafka client that uses KIP-848. */
     @Nullable AssignmentHistory assignmentHistory;
 
-    /** The broker on which a classic member last joined, or null if that is unknown. */
+    /**
+     * The broker on which a Kafka member last joined, or null if that is unknown. A heartbeat of
+     * Java, librdkafka or KIP-848 counts too, because those members follow a move without a join.
+     */
     @Nullable Integer joinBrokerId;
 
     /** Null unless the member is a native client that starts at {@code LATEST}. */
@@ -136,6 +149,12 @@ final class GroupMembers {
       isFenced = needsUnmodifiedAssignment;
       return isFenced ? Errors.ILLEGAL_GENERATION : Errors.REBALANCE_IN_PROGRESS;
     }
+
+    /** As {@link #refuseDeletedTopic}, for a commit. */
+    Errors refuseCommit() {
+      hasRefusedCommit = true;
+      return refuseDeletedTopic();
+    }
   }
 
   private final HostedGroup group;
@@ -158,6 +177,12 @@ final class GroupMembers {
   boolean usesKafkaConsumerProtocol(String memberId) {
     MemberState member = membersById.get(memberId);
     return member != null && member.assignmentHistory != null;
+  }
+
+  /** Returns whether the member has a {@code joinBrokerId} other than {@code brokerId}. */
+  boolean usesOtherBroker(String memberId, int brokerId) {
+    MemberState member = membersById.get(memberId);
+    return member != null && member.joinBrokerId != null && member.joinBrokerId != brokerId;
   }
 
   boolean hasKafkaMember() {
@@ -241,9 +266,12 @@ final class GroupMembers {
             subscription.topics().contains(name) || !subscription.pattern().isEmpty());
   }
 
-  List<String> listFencedMemberIds() {
+  /** Includes each member with a refused commit whose id matches {@code mayBeDiscarded}. */
+  List<String> listFencedMemberIds(Predicate<String> mayBeDiscarded) {
     return membersById.entrySet().stream()
-        .filter(entry -> entry.getValue().isFenced)
+        .filter(entry ->
+            entry.getValue().isFenced
+                || (entry.getValue().hasRefusedCommit && mayBeDiscarded.test(entry.getKey())))
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -273,6 +301,7 @@ final class GroupMembers {
               .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
               .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
               .setIsFenced(member.isFenced)
+              .setHasRefusedCommit(member.hasRefusedCommit)
               .setNeedsMetadataRefresh(member.needsMetadataRefresh)
               .setIsUnvalidated(member.isUnvalidated)
               .setLastCommitSequence(member.lastCommitSequence)
@@ -304,8 +333,10 @@ final class GroupMembers {
     member.deletedTopics.addAll(snapshot.getDeletedTopicsList());
     member.absentIndexesByTopic.putAll(snapshot.getAbsentIndexesByTopicMap());
     member.hasClassicAssignment = isClassic;
+    member.awaitsFirstHeartbeat = true;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
+    member.hasRefusedCommit = snapshot.getHasRefusedCommit();
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
     member.latestStart = snapshot.hasLatestStart() ? snapshot.getLatestStart() : null;
     member.isUnvalidated = snapshot.getIsUnvalidated();

@@ -280,7 +280,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
 
   /** As after a deletion, the member must drop its positions without a commit. */
   private static Errors refuseWithheldTopic(GroupMembers.MemberState member) {
-    return member.refuseDeletedTopic();
+    return member.refuseCommit();
   }
 
   /** Returns whether the sender is a Kafka member that has not released the absent topic. */
@@ -298,7 +298,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     return group
         .getMembers()
         .getMember(request.getMember().getMemberId())
-        .refuseDeletedTopic()
+        .refuseCommit()
         .exception("topic " + topicName + " has been deleted since it was assigned to the member");
   }
 
@@ -320,7 +320,12 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       }
       checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
     } else if (group.hasMembers()) {
-      if (offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
+      // A native reset starts without offsets. So can a Kafka deletion, if all its ranges are
+      // absent.
+      boolean requestsResetTicket =
+          offsets.getOffsetsCount() == 0 && !request.getSkipsAbsentRanges();
+      if (requestsResetTicket
+          || offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
         throw GroupErrors.toException(GroupDeleter.createNotEmptyFailure(group.getName()));
       }
       if (group.listSubscribedTopics().contains(topic.name())

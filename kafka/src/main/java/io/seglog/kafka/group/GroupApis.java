@@ -15,11 +15,13 @@ import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.EventLoop;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.CoordinatorLoadInProgressException;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
@@ -48,6 +50,9 @@ public record GroupApis(
     EventLoop connectionLoop,
     GroupService groups,
     PauseDetector pauseDetector) {
+
+  /** Java's KIP-848 consumer repeats a refused join without a backoff. */
+  private static final long REFUSED_JOIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** May throw an {@link ApiException} instead of responding. */
   private interface MembershipHandler<R> {
@@ -206,8 +211,17 @@ public record GroupApis(
         1,
         ConsumerGroupHeartbeatRequest.class,
         request -> request.data().groupId(),
-        (group, client, request, respond) ->
-            respond.accept(group.getConsumerMembership().handleHeartbeat(client, request.data())));
+        (group, client, request, respond) -> {
+          try {
+            respond.accept(group.getConsumerMembership().handleHeartbeat(client, request.data()));
+          } catch (CoordinatorLoadInProgressException e) {
+            groups
+                .getEventLoop()
+                .schedule(
+                    REFUSED_JOIN_DELAY_NANOS,
+                    () -> respond.accept(request.getErrorResponse(e).data()));
+          }
+        });
   }
 
   private <R extends AbstractRequest> void registerMembershipApi(
@@ -256,8 +270,12 @@ public record GroupApis(
                           releaseHandlerMemory(call);
                         } else if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR)
                             && request instanceof LeaveGroupRequest leave
-                            && LeaveForwarder.matchesRequest(library, leave)) {
+                            && LeaveForwarder.matchesRequest(leave)) {
                           new LeaveForwarder(groups).forwardLeave(leave, callback);
+                        } else if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR)
+                            && request instanceof ConsumerGroupHeartbeatRequest heartbeat
+                            && heartbeat.data().memberEpoch() < 0) {
+                          new LeaveForwarder(groups).forwardLeave(heartbeat, callback);
                         } else {
                           callback.accept(Result.ofFailure(result.getFailure()));
                         }

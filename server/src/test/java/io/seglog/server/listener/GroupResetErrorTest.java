@@ -7,11 +7,9 @@ import io.seglog.client.producer.ProducerRecord;
 import io.seglog.protocol.message.ErrorCode;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GroupResetErrorTest extends ClientFixture {
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void refusesResetOfSubscribedTopicAsGroupNotEmpty() {
     client.createProducer().send(ProducerRecord.of(topic, null)).join();
     try (GroupConsumer consumer = client.createGroupConsumer(topic, topic)) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Java 2.2 and kafka-python 2.0 discard their member id if a commit reports a rebalance. */
 class DiscardedMemberIdTest {
@@ -15,12 +14,8 @@ class DiscardedMemberIdTest {
   private final GroupCluster cluster = new GroupCluster(1, 9, "64MiB");
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void completesRebalanceWithoutDiscardedMemberId() {
-    int shardId = cluster.createTopic(TOPIC, 1).getShardId();
-    var member = new ClassicMember(cluster, "unnamed", TOPIC);
-    member.takeRanges(TOPIC, 1);
-    stopShard(shardId);
+    ClassicMember member = startMemberAndStopShard();
 
     if (member.commitOffset(TOPIC, 0) == Errors.REBALANCE_IN_PROGRESS) {
       member.memberId = "";
@@ -29,6 +24,24 @@ class DiscardedMemberIdTest {
     cluster.simulator.runFor(Duration.ofSeconds(5));
 
     assertThat(member.client.hasResponse()).as("the join has a response").isTrue();
+  }
+
+  @Test
+  void keepsRefusedMemberWhenCurrentClientJoins() {
+    ClassicMember member = startMemberAndStopShard();
+    assertThat(member.commitOffset(TOPIC, 0)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    var _ = new ClassicMember(cluster, "unnamed", TOPIC);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  private ClassicMember startMemberAndStopShard() {
+    int shardId = cluster.createTopic(TOPIC, 1).getShardId();
+    var member = new ClassicMember(cluster, "unnamed", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    stopShard(shardId);
+    return member;
   }
 
   private void stopShard(int shardId) {
