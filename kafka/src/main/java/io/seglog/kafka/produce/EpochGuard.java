@@ -17,7 +17,9 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
+import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.RetainedBatches;
+import io.seglog.replication.producer.SequenceStatus;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.limits.LruCache;
 import java.util.Arrays;
@@ -135,6 +137,16 @@ public final class EpochGuard {
       }
       startComparison(tag, range, retained, offsets, comparisonKey);
       return false;
+    }
+
+    @Override
+    public SequenceStatus reviseSequenceStatus(
+        int tag,
+        LeaderRange range,
+        BatchView batch,
+        SequenceStatus status,
+        ProducerTable producers) {
+      return listener.reviseSequenceStatus(tag, range, batch, status, producers);
     }
 
     @Override

@@ -13,7 +13,8 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sequence error for the batch after its last acknowledged one is fatal to librdkafka. */
 class KafkaUncleanSealTest {
@@ -22,9 +23,13 @@ class KafkaUncleanSealTest {
   private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, TOPIC);
   private SimulatedKafkaClient connection = topic.connectTo(topic.findLeader(), "librdkafka");
+  private short producerEpoch;
 
-  @Test
-  void skipsOnlySequencesThatSealHasLost() {
+  /** A delivery timeout on any partition raises the epoch. */
+  @ParameterizedTest
+  @ValueSource(shorts = {0, 1})
+  void skipsOnlySequencesThatSealHasLost(short epoch) {
+    producerEpoch = epoch;
     assertThat(produceSequence(0)).isEqualTo(Errors.NONE);
     fixture.runSeconds(1);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
@@ -53,7 +58,7 @@ class KafkaUncleanSealTest {
   private Errors produceSequence(int sequence) {
     MemoryRecords batch =
         MemoryRecords.withIdempotentRecords(
-            Compression.NONE, 1, (short) 0, sequence, new SimpleRecord(1, new byte[1]));
+            Compression.NONE, 1, producerEpoch, sequence, new SimpleRecord(1, new byte[1]));
     connection.sendRequest(topic.createRequest(-1, batch), PRODUCE_VERSION);
     return Errors.forCode(KafkaTopicProbe.awaitResult(connection).errorCode());
   }
