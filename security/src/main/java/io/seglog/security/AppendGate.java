@@ -27,12 +27,16 @@ public final class AppendGate {
 
   private record HeldFrame(ByteBuf bytes, Consumer<ByteBuf> handler) {}
 
+  private final Environment environment;
   private final Source source;
   private final ByteQuota quota;
   private @Nullable HeldFrame heldFrame;
+  private long bypassEndNanos;
 
   public AppendGate(Environment environment, Principal principal, Source source) {
+    this.environment = environment;
     this.source = source;
+    bypassEndNanos = environment.clock().getNanoTime();
     quota = principal.openWriteQuota(environment, this::releaseHeldFrame);
   }
 
@@ -43,13 +47,21 @@ public final class AppendGate {
 
   /** Passes {@code frame} to {@code handler} now, or a copy once the quota allows it. */
   public void admitFrame(ByteBuf frame, Consumer<ByteBuf> handler) {
-    if (quota.isSuspended()) {
+    if (environment.clock().getNanoTime() - bypassEndNanos < 0) {
+      handler.accept(frame);
+    } else if (quota.isSuspended()) {
       heldFrame = new HeldFrame(Unpooled.copiedBuffer(frame), handler);
       source.pauseReading();
     } else {
       quota.chargeBytes(frame.readableBytes());
       handler.accept(frame);
     }
+  }
+
+  /** Releases the waiting frame, and neither delays nor counts frames for {@code durationNanos}. */
+  public void bypassQuota(long durationNanos) {
+    bypassEndNanos = environment.clock().getNanoTime() + durationNanos;
+    releaseHeldFrame();
   }
 
   /** Handles the waiting frame, if any, whatever the quota says. */

@@ -160,6 +160,13 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     }
   }
 
+  /** See {@link AppendGate#bypassQuota}. */
+  public void bypassWriteQuota(long durationNanos) {
+    if (appendGate != null) {
+      appendGate.bypassQuota(durationNanos);
+    }
+  }
+
   /** Returns whether an append waits for the write quota. */
   public boolean isDelayedByQuota() {
     return appendGate != null && pauseCount > 0 && appendGate.getDelayMillis() > 0;

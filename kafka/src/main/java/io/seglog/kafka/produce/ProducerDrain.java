@@ -24,6 +24,9 @@ public final class ProducerDrain {
   /** Limits the wait for the batches that were read before the remaining connections were reset. */
   private static final int FINAL_POLL_COUNT = 100;
 
+  /** A producer that ignores the end of the stream keeps its connection to an active broker. */
+  private static final long QUOTA_BYPASS_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final EventLoop eventLoop;
   private final Set<KafkaConnection> connections;
   private final ProduceHandler handler;
@@ -68,7 +71,7 @@ public final class ProducerDrain {
       ProduceResponder responder = handler.getResponder(connection);
       hasBacklog |= responder.hasDelayedRequests();
       if (liftsQuota && connection.isDelayedByQuota()) {
-        connection.liftWriteQuota();
+        connection.bypassWriteQuota(QUOTA_BYPASS_NANOS);
         responder.closeOutputBetweenRequests();
       }
     }
