@@ -83,6 +83,9 @@ final class ProduceResponder {
   private boolean closeScheduled;
   private boolean awaitsEmptyClientQueue;
 
+  /** When {@link #closesAfterResponses} was set. */
+  private long closeStartNanos;
+
   /** The time of the last response for which other sends may have waited, or null. */
   private @Nullable Long lastQueueReleaseNanos;
 
@@ -207,6 +210,7 @@ final class ProduceResponder {
       return;
     }
     closesAfterResponses = true;
+    closeStartNanos = nowNanos;
     closeOutputIfAnswered();
   }
 
@@ -238,6 +242,11 @@ final class ProduceResponder {
 
   boolean isClosingOutput() {
     return closesAfterResponses;
+  }
+
+  /** Returns whether the close of the output started at least {@code durationNanos} ago. */
+  boolean isClosingOutputFor(long durationNanos) {
+    return closesAfterResponses && context.getNanoTime() - closeStartNanos >= durationNanos;
   }
 
   boolean hasUnacknowledgedRequests() {

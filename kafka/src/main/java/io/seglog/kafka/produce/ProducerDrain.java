@@ -27,6 +27,9 @@ public final class ProducerDrain {
   /** A producer that ignores the end of the stream keeps its connection to an active broker. */
   private static final long QUOTA_BYPASS_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Limits a decommission's wait for a request that crosses the end of the output. */
+  private static final long CLOSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final EventLoop eventLoop;
   private final Set<KafkaConnection> connections;
   private final ProduceHandler handler;
@@ -97,11 +100,10 @@ public final class ProducerDrain {
       }
       ProduceResponder responder = handler.getResponder(connection);
       if (responder.mayBeKafkaJs() ? includesKafkaJs : responder.hasUnacknowledgedRequests()) {
-        boolean wasClosingOutput = responder.isClosingOutput();
         connection.liftWriteQuota();
         responder.closeOutputBetweenRequests();
         responder.closeAfterReadTimeout(MAX_POLL_COUNT * POLL_INTERVAL_NANOS);
-        if (responder.pollBacklog() || !wasClosingOutput) {
+        if (responder.pollBacklog() || !responder.isClosingOutputFor(CLOSE_TIMEOUT_NANOS)) {
           hasBacklog = true;
         } else if (isRemovalStarted && responder.hasUnacknowledgedRequests()) {
           // A removed broker would read the next batch, but could not forward it.

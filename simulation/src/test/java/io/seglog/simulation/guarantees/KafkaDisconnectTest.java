@@ -193,6 +193,29 @@ class KafkaDisconnectTest {
     assertThat(topic.storedValues).hasSize(10);
   }
 
+  /** Every status request to a decommissioned broker advances the disconnect. */
+  @Test
+  void storesCrossingBatchWithoutAcknowledgementsDespiteFrequentStatusRequests() {
+    var request =
+        topic.createRequest(0, KafkaTopicProbe.createKafkaJsBatch(-1, 0, createRecord("first")));
+    connection.sendRequest(request, KAFKAJS_VERSION);
+    fixture.simulator.runFor(Duration.ofMillis(80));
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(21));
+    Broker instance = forwarder.findInstance().orElseThrow();
+    for (int index = 0; index < 3; index++) {
+      instance
+          .getEventLoop()
+          .execute(() -> instance.kafkaListener().disconnectUnacknowledgedProducers(true, _ -> {}));
+      fixture.simulator.runFor(Duration.ofMillis(3));
+    }
+
+    connection.sendRequest(
+        topic.createRequest(0, KafkaTopicProbe.createKafkaJsBatch(-1, 0, createRecord("crossing"))),
+        KAFKAJS_VERSION);
+    fixture.runSeconds(2);
+    assertThat(topic.storedValues).containsExactly("first", "crossing");
+  }
+
   /** The retry omits the batch, and the next send takes its sequence. */
   @Test
   void storesIdempotentKafkaJsSendToSeveralPartitionsAfterEndOfOutput() {
