@@ -50,7 +50,9 @@ class LeaveAfterHandoverTest {
   void refusesInstanceIdOfMemberThatReachedNextCoordinator() {
     startMember();
     cluster.drainCoordinator();
-    sendHeartbeat(cluster.connectKafkaClient(JAVA), "first", GroupMethods.JOIN_EPOCH);
+    int epoch = cluster.describeConsumerGroup().members().getFirst().memberEpoch();
+    assertThat(sendHeartbeat(cluster.connectKafkaClient(JAVA), "first", epoch))
+        .isEqualTo(Errors.NONE);
 
     assertThat(sendHeartbeat(cluster.connectKafkaClient(JAVA), "second", GroupMethods.JOIN_EPOCH))
         .isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
