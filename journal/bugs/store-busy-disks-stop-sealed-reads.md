@@ -12,6 +12,6 @@
 
 **Rejected:** The same limit for native consumers. They shrink their window after a timeout, which a refusal would prevent.
 
-**Cost:** A read that would have completed in 3 to 5 s moves to another replica. Reads of active segments and of native consumers do not expire, so they still win on an overloaded disk.
+**Cost:** A read that would have completed in 3 to 5 s moves to another replica. Reads that do not expire [starved the others](store-backlog-starves-sealed-reads.md).
 
 **Test:** `UnreadableReplicaTest.refusesQueuedReadsBeforeTheirCallersTimeOut`.

@@ -19,6 +19,7 @@ import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.storage.StoredSegment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,6 +88,37 @@ class UnreadableReplicaTest {
     assertThat(results.stream().filter(result -> result.hasErrorCode(ErrorCode.TIMEOUT)).count())
         .as("reads that the disk serves after their timeout")
         .isZero();
+  }
+
+  @Test
+  void servesExpiringReadBehindBacklogOfOtherReads() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.appendRecords(200);
+    fixture.runSeconds(30);
+    SegmentId segmentId = getFirstSegmentId(fixture);
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    broker.getMachine().getDisk().setLatency(Duration.ofMillis(100), Duration.ofMillis(100));
+    StoredSegment replica = broker.findStoredSegment(segmentId).orElseThrow();
+    List<DataLoop> loops = broker.findInstance().orElseThrow().dataLoops();
+    List<Boolean> successes = new ArrayList<>();
+
+    loops
+        .get(segmentId.rangeId().getLoopIndex(loops.size()))
+        .getEventLoop()
+        .execute(() -> {
+          for (int count = 0; count < 2000; count++) {
+            replica.readBatches(0, replica.getEndOffset(), 1, _ -> {});
+          }
+          replica.tryReadBatches(
+              0,
+              replica.getEndOffset(),
+              1,
+              Duration.ofSeconds(3).toNanos(),
+              result -> successes.add(result.isSuccess()));
+        });
+    fixture.runSeconds(5);
+
+    assertThat(successes).containsExactly(true);
   }
 
   @Test

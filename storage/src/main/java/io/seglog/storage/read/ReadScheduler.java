@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Queues disk reads for a bounded set of workers, which are separate from the log's worker. */
@@ -74,6 +75,9 @@ public final class ReadScheduler {
   private final Deque<QueuedRead> requests = new ArrayDeque<>();
   private final Deque<QueuedRead> urgentRequests = new ArrayDeque<>();
 
+  /** Alternates with {@link #requests}, behind whose backlog all of these reads would expire. */
+  private final Deque<QueuedRead> expiringRequests = new ArrayDeque<>();
+
   /** A stack, so that a light load keeps only one thread alive. */
   private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
 
@@ -83,6 +87,7 @@ public final class ReadScheduler {
   private final Map<DiskRead, Replica> hungReads = new LinkedHashMap<>();
 
   private long tickCount;
+  private boolean wasLastReadExpiring;
   private boolean closed;
   private @Nullable Runnable closeCallback;
 
@@ -104,7 +109,7 @@ public final class ReadScheduler {
   }
 
   public void submitRead(Request request) {
-    Deque<QueuedRead> queue = request.kind == Kind.URGENT ? urgentRequests : requests;
+    Deque<QueuedRead> queue = selectQueue(request);
     if (closed) {
       request.failRead(ErrorCode.STORAGE_FAILED, "the store is closed");
     } else if (queue.size() == MAX_QUEUED_READS) {
@@ -141,7 +146,7 @@ public final class ReadScheduler {
 
   /** Returns whether more than a single background reader is reading. */
   public boolean isBusy() {
-    return !requests.isEmpty() || getRunningCount() > 1;
+    return hasQueuedReads() || getRunningCount() > 1;
   }
 
   /** Refuses new reads, and runs {@code callback} once the accepted ones are complete. */
@@ -151,6 +156,17 @@ public final class ReadScheduler {
     dispatchReads();
   }
 
+  private Deque<QueuedRead> selectQueue(Request request) {
+    if (request.kind == Kind.URGENT) {
+      return urgentRequests;
+    }
+    return request.maxQueueNanos == Long.MAX_VALUE ? requests : expiringRequests;
+  }
+
+  private boolean hasQueuedReads() {
+    return !requests.isEmpty() || !expiringRequests.isEmpty();
+  }
+
   /** Retries at one bad sector would otherwise occupy every worker. */
   private boolean isBlockedByHungRead(Request request) {
     return request.kind == Kind.ORDINARY
@@ -158,8 +174,10 @@ public final class ReadScheduler {
   }
 
   private void rejectQueuedReads(Predicate<QueuedRead> filter, String message) {
-    List<QueuedRead> rejectedReads = requests.stream().filter(filter).toList();
+    List<QueuedRead> rejectedReads =
+        Stream.concat(requests.stream(), expiringRequests.stream()).filter(filter).toList();
     requests.removeIf(filter);
+    expiringRequests.removeIf(filter);
     rejectedReads.forEach(queued -> rejectRead(queued.request, message));
   }
 
@@ -183,8 +201,11 @@ public final class ReadScheduler {
     while (!urgentRequests.isEmpty() && !idleWorkers.isEmpty()) {
       startRead(urgentRequests.remove().request, idleWorkers.pop());
     }
-    while (!requests.isEmpty() && canStartRead()) {
-      startRead(requests.remove().request, idleWorkers.pop());
+    while (hasQueuedReads() && canStartRead()) {
+      wasLastReadExpiring =
+          requests.isEmpty() || (!wasLastReadExpiring && !expiringRequests.isEmpty());
+      Deque<QueuedRead> queue = wasLastReadExpiring ? expiringRequests : requests;
+      startRead(queue.remove().request, idleWorkers.pop());
     }
     if (closeCallback != null && getRunningCount() == 0) {
       prefetcher.close(closeCallback);
