@@ -15,6 +15,7 @@ import io.seglog.protocol.message.SegmentKey;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
   void salvageRange(
       RangeKey range, SenderConfirmation confirmation, Consumer<Result<Empty>> callback) {
     var lostSegments = new ArrayDeque<SegmentInfo>();
+    var uncleanSegments = new ArrayList<SegmentInfo>();
     Consumer<Result<Empty>> onSealResult =
         result -> {
           // INVALID_REQUEST says that the active segment needs no unclean seal.
@@ -35,14 +37,23 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
               && (result.isSuccess() || result.hasErrorCode(ErrorCode.INVALID_REQUEST))) {
             confirmation.runIfAwaited(
                 () -> salvageNextSegment(range, lostSegments, callback), callback);
+          } else if (!uncleanSegments.isEmpty() && result.hasErrorCode(ErrorCode.INVALID_REQUEST)) {
+            // A retry can arrive after the salvage that an earlier request started.
+            callback.accept(Result.DONE);
           } else {
             callback.accept(result);
           }
         };
-    collectLostSegments(
+    visitSegments(
         range,
         0,
-        lostSegments,
+        segment -> {
+          if (isLost(segment)) {
+            lostSegments.add(segment);
+          } else if (segment.getUnclean()) {
+            uncleanSegments.add(segment);
+          }
+        },
         Result.forwardFailure(callback, _ -> sealer.sealRange(range, confirmation, onSealResult)));
   }
 
@@ -55,10 +66,10 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
         .execute(() -> loop.replication().salvageSealedSegment(segmentId, boundCallback));
   }
 
-  private void collectLostSegments(
+  private void visitSegments(
       RangeKey range,
       long fromOffset,
-      Queue<SegmentInfo> lostSegments,
+      Consumer<SegmentInfo> visitor,
       Consumer<Result<Empty>> callback) {
     var request = ListSegments.newBuilder().setRange(range).setFromOffset(fromOffset);
     broker
@@ -71,10 +82,9 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
                 callback,
                 result -> {
                   List<SegmentInfo> segments = result.getSegmentPage().getSegmentsList();
-                  segments.stream().filter(this::isLost).forEach(lostSegments::add);
+                  segments.forEach(visitor);
                   if (result.getSegmentPage().getHasMore()) {
-                    collectLostSegments(
-                        range, segments.getLast().getEndOffset(), lostSegments, callback);
+                    visitSegments(range, segments.getLast().getEndOffset(), visitor, callback);
                   } else {
                     callback.accept(Result.DONE);
                   }

@@ -208,6 +208,25 @@ class UnreadableReplicaTest {
     assertThat(fixture.listSegments().getFirst().getUnclean()).isTrue();
   }
 
+  @Test
+  void acceptsRepeatedUncleanSealAfterSalvage() throws IOException {
+    var fixture = new ClusterFixture(6, 1, settings -> settings);
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.createTopic(TOPIC, 1, Map.of("segment.ms", "5000"), callback));
+    fixture.appendRecords(1000);
+    fixture.runSeconds(10);
+    List<SimulatedBroker> replicas = fixture.listReplicas(fixture.listSegments().getFirst());
+    ClusterFixture.damageRecord(replicas.getLast(), 10);
+    fixture.loseBrokers(replicas.subList(0, 2));
+    fixture.startConsumer(TOPIC, ConsumerConfig.DEFAULT, readIds);
+    fixture.runSeconds(60);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+    fixture.appendRecords(1);
+    assertThat(fixture.listSegments().getFirst().getUnclean()).isTrue();
+
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacesReplicaFromBackupThatPrecedesSalvage(boolean isBackupComplete) throws IOException {
