@@ -86,10 +86,12 @@ final class ConfigAnnouncer {
     return noticesByEndpoint;
   }
 
+  /** After a follower's restart, the recovery waits for the leader. */
   private boolean canRecoverSegment(Range range) {
+    var classifier = context.replicaClassifier();
     return range.findActiveSegment().orElseThrow().getReplicasList().stream()
         .skip(1)
-        .allMatch(context.replicaClassifier()::isReadable);
+        .allMatch(follower -> classifier.isRunning(follower) && classifier.isReadable(follower));
   }
 
   /** The confirmations of one alter, over all its attempts. */

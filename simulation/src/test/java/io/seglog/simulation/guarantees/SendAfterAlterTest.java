@@ -123,6 +123,17 @@ class SendAfterAlterTest {
     setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
   }
 
+  @Test
+  void acknowledgesAlterWhileRangeLeaderIsDownAndFollowerHasRestarted() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    List<SimulatedBroker> failedBrokers = fixture.listActiveReplicas().subList(0, 2);
+    failedBrokers.forEach(broker -> broker.getMachine().killProcess());
+    failedBrokers.getLast().startIfStopped();
+    fixture.runSeconds(20);
+
+    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+  }
+
   private static ClusterFixture createWithSeparateLeaders() {
     ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(1);
     assertThat(fixture.listActiveReplicas().getFirst().getId())
