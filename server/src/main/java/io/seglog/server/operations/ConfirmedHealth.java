@@ -61,7 +61,10 @@ final class ConfirmedHealth {
                 callback.accept(
                     result.map(parts ->
                         addSilence(
-                            parts.getFirst().toBuilder().mergeFrom(parts.getLast()).build(),
+                            parts.getFirst().toBuilder()
+                                .mergeFrom(parts.getLast())
+                                .putAllStopBlockers(parts.getFirst().getStopBlockersMap())
+                                .build(),
                             silentIds)))));
   }
 
