@@ -20,6 +20,9 @@ final class LoadReporter {
 
   private static final int WIDESPREAD_SHARE_DIVISOR = 3;
 
+  /** By then, peers that became unconnectable at the same time have probed and reported it. */
+  private static final long HANDOVER_DELAY_NANOS = TimeUnit.SECONDS.toNanos(15);
+
   private final Broker broker;
   private final Clock clock;
   private final long gracePeriodNanos;
@@ -32,6 +35,7 @@ final class LoadReporter {
   private final LoadPenalty penalty = new LoadPenalty();
   private long lastSampleNanos;
   private long storageDownNanos;
+  private long unconnectableNanos;
 
   LoadReporter(Broker broker, DiskProbe diskProbe) {
     this.broker = broker;
@@ -85,6 +89,7 @@ final class LoadReporter {
             .toList();
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
     boolean isUnconnectable = broker.controlLoop().membership().isUnconnectable();
+    unconnectableNanos = isUnconnectable ? unconnectableNanos + elapsedNanos : 0;
     boolean isStorageDown =
         diskProbe.sampleFailure(Math.min(elapsedNanos, INTERVAL_NANOS))
             || health == SegmentStore.Health.HUNG
@@ -111,7 +116,7 @@ final class LoadReporter {
                         || isStorageDown
                         || !broker.controlLoop().shardHost().isStorageHealthy()
                         || stateMemory.isAtSegmentLimit()
-                        || (isUnconnectable && canPeersTakeSegments()))
+                        || (unconnectableNanos >= HANDOVER_DELAY_NANOS && canPeersTakeSegments()))
                 .setUnconnectable(isUnconnectable)
                 .setDiskFull(
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** New connections to one broker time out, while its open connections and gossip continue. */
 class UnconnectableBrokerTest {
@@ -102,6 +103,47 @@ class UnconnectableBrokerTest {
     assertThat(membership.listMembers())
         .map(Member::acceptsSegments)
         .containsExactly(true, false, true);
+  }
+
+  @Test
+  void keepsRangesIfAllBrokersBecomeUnconnectableAtOnce() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    var controlLoops =
+        fixture.cluster.getBrokers().stream()
+            .map(broker -> broker.findInstance().orElseThrow().controlLoop())
+            .toList();
+    for (ControlLoop control : controlLoops) {
+      ListenerProbe.startProbes(control);
+      fixture.runSeconds(3);
+    }
+
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      fixture.simulator.getNetwork().setSynDropped(broker.getMachine().getHostName(), true);
+    }
+
+    var membership = controlLoops.getFirst().membership();
+    for (int second = 0; second < 60; second++) {
+      fixture.runSeconds(1);
+      assertThat(membership.listMembers()).allMatch(Member::acceptsSegments);
+    }
+    assertThat(membership.listMembers()).allMatch(member -> member.load().getUnconnectable());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the segment has no replica on the unconnectable broker",
+      withExceptions = AssertionError.class)
+  void recoversRangeOfCrashedLeaderWhileThirdBrokerIsUnconnectable() {
+    var fixture = createProbingCluster();
+    fixture.appendRecords(1);
+    setSynDropped(fixture, fixture.listActiveReplicas().getLast().getId(), true);
+    fixture.appendRecords(1);
+
+    fixture.listActiveReplicas().getFirst().getMachine().killProcess();
+    fixture.sendRecord(TOPIC);
+    fixture.awaitAppends();
+
+    assertThat(fixture.appendFailures).isEmpty();
   }
 
   /** Starts the probes, as the main method of a real broker does. */
