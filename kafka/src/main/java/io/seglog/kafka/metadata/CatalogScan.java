@@ -64,7 +64,7 @@ final class CatalogScan {
   private final EncodedListing listing;
   private final ListedNames previousNames;
   private final ListedNames names = new ListedNames();
-  private final Set<Integer> shardIdsWithHints = new HashSet<>();
+  private final Set<Integer> answeredShardIds = new HashSet<>();
   private final Queue<Cursor> waitingCursors = new ArrayDeque<>();
   private final Queue<ReceivedPage> receivedPages = new ArrayDeque<>();
   private final Consumer<CatalogScan> callback;
@@ -293,18 +293,19 @@ final class CatalogScan {
             .build();
     Consumer<List<TopicSummary>> completeShard =
         groupTopics -> {
+          // A group's topics may be deleted, so listings for other clients must not repeat them.
+          names.addNames(cursor.shardId(), List.copyOf(remainingNames));
           for (TopicSummary topic : groupTopics) {
             addErrorEntry(topic, remainingNames);
             listing.addTopic(TopicDescriber.describeWithoutLeaders(topic));
           }
-          names.addNames(cursor.shardId(), List.copyOf(remainingNames));
           completePage();
         };
     new ReplicaListing(
             context,
             topics -> addRouteHints(cursor.shardId(), topics, remainingNames),
             () -> {
-              if (hasRouteHints && !shardIdsWithHints.contains(cursor.shardId())) {
+              if (hasRouteHints && !answeredShardIds.contains(cursor.shardId())) {
                 new CoordinatorListing(context).listTopics(request, completeShard);
               } else {
                 completeShard.accept(List.of());
@@ -315,8 +316,8 @@ final class CatalogScan {
 
   /** Returns whether more topics fit. */
   private boolean addRouteHints(int shardId, List<TopicSummary> topics, Set<String> listedNames) {
+    answeredShardIds.add(shardId);
     for (TopicSummary topic : topics) {
-      shardIdsWithHints.add(shardId);
       addErrorEntry(topic, listedNames);
       if (topic.getRoutesCount() == topic.getRangeCount()) {
         listing.addTopic(describeSummary(topic));

@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /**
- * Lists the topics that groups use in a shard of which no replica has any. Every broker asks all
+ * Lists the topics that groups use in a shard of which no replica answers. Every broker asks all
  * coordinators, because a pattern consumer rebalances if its brokers' listings differ. As {@link
  * RouteHints}, the topics may be stale or deleted.
  */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -125,6 +126,38 @@ class PatternOutageTest {
     assertThat(isTopicListedWithPartitions())
         .as("after the successor has loaded the group")
         .isTrue();
+  }
+
+  @Test
+  void omitsDeletedTopicOfGroupCopyIfReplicaListsNoTopics() {
+    deleteTopicAfterCoordinatorFailure();
+    killBrokers(voterIds.subList(1, voterIds.size()));
+
+    assertThat(isTopicListedWithPartitions()).isFalse();
+  }
+
+  @Test
+  void omitsDeletedTopicOfGroupCopyForAdminClient() {
+    deleteTopicAfterCoordinatorFailure();
+    killBrokers(voterIds);
+    SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
+    client.callApi(new MetadataRequestData().setTopics(null), 12);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    client.setClientId("adminclient-1");
+
+    var listing =
+        (MetadataResponseData) client.callApi(new MetadataRequestData().setTopics(null), 12);
+
+    assertThat(listing.topics().find(topic)).isNull();
+  }
+
+  private void deleteTopicAfterCoordinatorFailure() {
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    killBrokers(List.of(cluster.getCoordinator().getId()));
+    var request = new DeleteTopicsRequestData().setTopicNames(List.of(topic)).setTimeoutMs(30_000);
+    cluster.connectKafkaClient(JAVA).callApi(request, 5);
+    assertThat(isTopicListedWithPartitions()).isFalse();
+    cluster.simulator.runFor(Duration.ofSeconds(3));
   }
 
   private static boolean isConnected(SimulatedKafkaClient client) {
