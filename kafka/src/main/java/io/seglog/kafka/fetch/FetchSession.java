@@ -13,9 +13,11 @@ import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -50,6 +52,7 @@ final class FetchSession {
   private final CoalescedTask advanceTask;
   private final CoalescedTask pacedReadTask;
   private final Map<SessionPartition.Key, SessionPartition> partitionsByKey = new LinkedHashMap<>();
+  private final Set<SessionPartition.Key> refreshedKeys = new HashSet<>();
   private final ArrayDeque<KafkaCall<FetchRequest>> waitingCalls = new ArrayDeque<>(1);
 
   /** The partitions that had records in the last response. */
@@ -135,6 +138,18 @@ final class FetchSession {
    */
   boolean needsPreferredLeader() {
     return !datacenter.isEmpty() && connection.getClientLibrary() != ClientLibrary.JAVA;
+  }
+
+  /**
+   * Returns whether an offset beyond the end must first get an error that refreshes the metadata.
+   * Redirected librdkafka takes the leader for a follower, and ignores its OFFSET_OUT_OF_RANGE.
+   * Every second call for {@code key} returns false.
+   */
+  boolean tryRequestMetadataRefresh(SessionPartition.Key key) {
+    return !datacenter.isEmpty()
+        && connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA
+        && !refreshedKeys.remove(key)
+        && refreshedKeys.add(key);
   }
 
   /** kafka-python 2.0, which uses Fetch 4, raises an exception for batches without any record. */

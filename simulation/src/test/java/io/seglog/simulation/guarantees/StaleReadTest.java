@@ -236,6 +236,17 @@ class StaleReadTest {
     assertThat(redirect.preferredReadReplica()).isEqualTo(replicas.getFirst().getId());
   }
 
+  /** librdkafka ignores OFFSET_OUT_OF_RANGE beyond the end until it knows the sender as leader. */
+  @Test
+  void refreshesMetadataOfLibrdkafkaWithRackBeforeResetBeyondEnd() {
+    SimulatedKafkaClient client = connectClient(replicas.getFirst(), LIBRDKAFKA);
+
+    assertThat(client.fetchPartition(TOPIC, "rack", RECORD_COUNT + 1).errorCode())
+        .isEqualTo(Errors.FENCED_LEADER_EPOCH.code());
+    assertThat(client.fetchPartition(TOPIC, "rack", RECORD_COUNT + 1).errorCode())
+        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
   /** KafkaJS keeps a former leader that was named as its preferred replica, in any rack. */
   @Test
   void namesLeaderAsPreferredReplicaOutsideRackOfConsumer() {
