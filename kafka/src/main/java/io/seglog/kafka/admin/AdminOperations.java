@@ -11,7 +11,6 @@ import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
-import io.seglog.protocol.message.ChangeOrigin;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
@@ -81,9 +80,15 @@ public record AdminOperations(
       TopicChanges request = TopicChanges.fromRequest(call.getRequest().data());
       List<String> topicNames =
           request.changes().stream().map(FencedCall.Change::topicName).toList();
-      // A trim goes to the range's leader instead of the controller.
-      if (request.kind() != ChangeOrigin.Kind.TRIM
-          && new MinorityRouting(context).tryRedirectCall(call, topicNames)) {
+      var routing = new MinorityRouting(context);
+      // A trim goes to the range's leader, and a config change to any broker.
+      boolean isRedirected =
+          switch (request.kind()) {
+            case TRIM -> false;
+            case CONFIGURE -> routing.tryRedirectCall(call, topicNames);
+            default -> routing.tryRedirectChange(call, topicNames);
+          };
+      if (isRedirected) {
         return;
       }
       var fencedCall = new FencedCall(context, call, request.kind());

@@ -9,6 +9,7 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.Collection;
 import java.util.List;
+import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Directs Java admin clients away from a broker that reaches at most half of the members. The
@@ -17,7 +18,7 @@ import java.util.List;
  */
 public record MinorityRouting(AdapterContext context) {
   private static final class ControllerState {
-    private boolean namedUnreachableMember;
+    private boolean hasRefusedChange;
   }
 
   /** Returns the members that are alive or may return. */
@@ -34,18 +35,16 @@ public record MinorityRouting(AdapterContext context) {
   }
 
   /**
-   * Returns the unreachable members of which the client should try one as its controller. Every
-   * second call returns none, because a client that cannot connect repeats its Metadata request.
+   * Returns the unreachable members of which the client should try one as its controller, once
+   * after each {@link #tryRedirectChange}. A client that cannot connect repeats its Metadata
+   * request.
    */
   public List<Member> selectControllerCandidates(KafkaConnection connection) {
-    if (!isJavaClientOfMinority(connection)) {
+    if (!isJavaClientOfMinority(connection) || !getControllerState(connection).hasRefusedChange) {
       return List.of();
     }
-    ControllerState state = connection.getState(ControllerState.class, _ -> new ControllerState());
-    state.namedUnreachableMember = !state.namedUnreachableMember;
-    return state.namedUnreachableMember
-        ? listCurrentMembers().stream().filter(Member::isDead).toList()
-        : List.of();
+    getControllerState(connection).hasRefusedChange = false;
+    return listCurrentMembers().stream().filter(Member::isDead).toList();
   }
 
   /**
@@ -53,15 +52,33 @@ public record MinorityRouting(AdapterContext context) {
    * members could serve any of {@code topicNames}. Returns whether it did.
    */
   public boolean tryRedirectCall(KafkaCall<?> call, Collection<String> topicNames) {
-    boolean redirects =
-        !topicNames.isEmpty()
-            && topicNames.stream().allMatch(this::lacksLiveQuorum)
-            && isJavaClientOfMinority(call.getConnection());
+    boolean redirects = needsRedirect(call, topicNames);
     if (redirects) {
       // The client would repeat an earlier change that it has no response to.
       call.runWhenWritable(call::closeConnection);
     }
     return redirects;
+  }
+
+  /** As {@link #tryRedirectCall}, but refuses a request to the controller with NOT_CONTROLLER. */
+  public boolean tryRedirectChange(KafkaCall<?> call, Collection<String> topicNames) {
+    boolean redirects = needsRedirect(call, topicNames);
+    if (redirects) {
+      getControllerState(call.getConnection()).hasRefusedChange = true;
+      call.sendError(
+          Errors.NOT_CONTROLLER.exception("this broker reaches no quorum of the topics' shards"));
+    }
+    return redirects;
+  }
+
+  private static ControllerState getControllerState(KafkaConnection connection) {
+    return connection.getState(ControllerState.class, _ -> new ControllerState());
+  }
+
+  private boolean needsRedirect(KafkaCall<?> call, Collection<String> topicNames) {
+    return !topicNames.isEmpty()
+        && topicNames.stream().allMatch(this::lacksLiveQuorum)
+        && isJavaClientOfMinority(call.getConnection());
   }
 
   private boolean isJavaClientOfMinority(KafkaConnection connection) {

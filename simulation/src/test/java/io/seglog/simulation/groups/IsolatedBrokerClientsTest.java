@@ -2,7 +2,6 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.TopicNames;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -11,8 +10,10 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -64,41 +65,36 @@ class IsolatedBrokerClientsTest {
   @Test
   void namesBrokerOfMajorityInMinorityWithShardQuorum() {
     List<Integer> minorityIds = isolateQuorumOfFirstShard();
-    SimulatedKafkaClient client = connectJavaClient(minorityIds.getFirst());
+    SimulatedKafkaClient client = connectRedirectedClient(minorityIds.getFirst());
 
-    var response = (MetadataResponseData) client.callApi(new MetadataRequestData(), 12);
-
-    assertAll(() -> assertThat(response.controllerId()).isNotIn(minorityIds));
+    assertThat(fetchControllerId(client)).isNotIn(minorityIds);
   }
 
   /** The majority may be down, and the client asks again after a failed connection attempt. */
   @Test
   void namesItselfInMinorityIfClientRepeatsRequest() {
     int brokerId = isolateQuorumOfFirstShard().getFirst();
-    SimulatedKafkaClient client = connectJavaClient(brokerId);
-    client.callApi(new MetadataRequestData(), 12);
+    SimulatedKafkaClient client = connectRedirectedClient(brokerId);
+    fetchControllerId(client);
 
-    var response = (MetadataResponseData) client.callApi(new MetadataRequestData(), 12);
+    assertThat(fetchControllerId(client)).isEqualTo(brokerId);
+  }
 
-    assertThat(response.controllerId()).isEqualTo(brokerId);
+  /** A client of healthy shards must not wait for connections to hosts that are gone. */
+  @Test
+  void namesItselfInMinorityIfNoChangeWasRefused() {
+    int brokerId = isolateQuorumOfFirstShard().getFirst();
+
+    assertThat(fetchControllerId(connectJavaClient(brokerId))).isEqualTo(brokerId);
   }
 
   @Test
-  void closesConnectionInMinorityOnlyForTopicOfUnreachableShard() {
+  void redirectsInMinorityOnlyForTopicOfUnreachableShard() {
     List<Integer> minorityIds = isolateQuorumOfFirstShard();
     var outcomes = new HashSet<Boolean>();
     for (int index = 0; index < 40; index++) {
       String name = "topic-" + index;
-      var request = new CreateTopicsRequestData();
-      request
-          .topics()
-          .add(
-              new CreatableTopic()
-                  .setName(name)
-                  .setNumPartitions(1)
-                  .setReplicationFactor((short) -1));
-      SimulatedKafkaClient client = connectJavaClient(minorityIds.getFirst());
-      client.sendRequest(request, 7);
+      Errors error = createTopic(connectJavaClient(minorityIds.getFirst()), name);
 
       boolean hasQuorum =
           cluster
@@ -108,10 +104,34 @@ class IsolatedBrokerClientsTest {
               .findShardByHash(TopicNames.hashName(name))
               .getVoterIdsList()
               .containsAll(minorityIds);
-      assertThat(client.awaitResponse().isPresent()).as(name).isEqualTo(hasQuorum);
+      assertThat(error).as(name).isEqualTo(hasQuorum ? Errors.NONE : Errors.NOT_CONTROLLER);
       outcomes.add(hasQuorum);
     }
     assertThat(outcomes).hasSize(2);
+  }
+
+  private SimulatedKafkaClient connectRedirectedClient(int brokerId) {
+    SimulatedKafkaClient client = connectJavaClient(brokerId);
+    assertThat(IntStream.range(0, 40).mapToObj(index -> createTopic(client, "topic-" + index)))
+        .contains(Errors.NOT_CONTROLLER);
+    return client;
+  }
+
+  private static Errors createTopic(SimulatedKafkaClient client, String name) {
+    var request = new CreateTopicsRequestData();
+    request
+        .topics()
+        .add(
+            new CreatableTopic()
+                .setName(name)
+                .setNumPartitions(1)
+                .setReplicationFactor((short) -1));
+    var response = (CreateTopicsResponseData) client.callApi(request, 7);
+    return Errors.forCode(response.topics().find(name).errorCode());
+  }
+
+  private static int fetchControllerId(SimulatedKafkaClient client) {
+    return ((MetadataResponseData) client.callApi(new MetadataRequestData(), 12)).controllerId();
   }
 
   private SimulatedKafkaClient connectJavaClient(int brokerId) {
