@@ -40,9 +40,14 @@ final class CopyStore {
     rpc.registerMethod(STORE_COPY, call -> call.sendResult(storeCopy(call.getRequest())));
   }
 
-  /** A restarted broker has only the topic ids of a copy whose members another broker still has. */
+  /** A restarted broker has only the topic ids of a copy of which another broker has more. */
   static boolean isMoreComplete(GroupSnapshot copy, GroupSnapshot other) {
-    return copy.hasStateMachine() && !other.hasStateMachine();
+    return !other.hasStateMachine()
+        && (copy.hasStateMachine() || (!hasOnlyTopicIds(copy) && hasOnlyTopicIds(other)));
+  }
+
+  private static boolean hasOnlyTopicIds(GroupSnapshot copy) {
+    return copy.equals(GroupHintFile.selectPersistentState(copy));
   }
 
   void setChangeListener(Runnable changeListener) {

@@ -388,6 +388,24 @@ class ShardOutageClientsTest {
     verifyPositionAfterRebalanceDuringOutage(member, 0, false);
   }
 
+  /** The coordinator's file has only the topic ids, but its successor's copy has the position. */
+  @Test
+  void keepsPositionOfStaticMemberAfterQuickRestartOfCoordinator() {
+    var member = new ClassicMember(cluster, "librdkafka", AFFECTED_TOPIC, "instance");
+    member.joinGroup();
+    member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
+    verifyPositionAfterRebalanceDuringOutage(member, 0, false);
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+
+    cluster.getCoordinator().restartProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    member.reconnect("librdkafka");
+    member.memberId = "";
+    member.takeRanges(AFFECTED_TOPIC, 1);
+    verifyPosition(member, 0);
+  }
+
   private void verifyPositionAfterRebalanceDuringOutage(
       ClassicMember member, long endOffset, boolean movesCoordinator) {
     stopShard();
@@ -398,7 +416,10 @@ class ShardOutageClientsTest {
       cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
       cluster.drainCoordinator();
     }
+    verifyPosition(member, endOffset);
+  }
 
+  private static void verifyPosition(ClassicMember member, long endOffset) {
     var response =
         (OffsetFetchResponseData)
             member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
