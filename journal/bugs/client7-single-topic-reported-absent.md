@@ -13,9 +13,10 @@ that error.
 **Fix:** If the request permits creation, as a producer's does, a second entry has the last known routes. The first keeps the error, and each partition of the second has one
 that routing ignores, so a lookup sees an error in either.
 
-**Failed attempts:** None.
+A new connection whose lookup fails uses the broker's last known id of the name, as an older connection does.
 
-**Cost:** A connection that opens during the outage still stores nothing, because the broker cannot confirm the topic's id. With real sarama, aiokafka and kafka-python, those sends now get
-the retriable `NOT_LEADER_OR_FOLLOWER`. These producers can use an old partition count during the outage, as others do (K8).
+**Failed attempts:** With the routes alone, new producers got `NOT_LEADER_OR_FOLLOWER` for active segments.
 
-**Test:** `StaleRouteHintTest.givesMarkedRoutesToUnrecognizedProducerOfOneTopic`.
+**Cost:** A leader that has never looked the name up refuses retryably. These producers can use an old partition count during the outage, as others do (K8).
+
+**Test:** `StaleRouteHintTest.givesMarkedRoutesToUnrecognizedProducerOfOneTopic` and `appendsToActiveSegmentOnNewConnection`.

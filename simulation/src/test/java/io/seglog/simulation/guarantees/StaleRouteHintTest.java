@@ -120,6 +120,27 @@ class StaleRouteHintTest {
         .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
   }
 
+  @Test
+  void appendsToActiveSegmentOnNewConnection() {
+    fixture.appendRecords(1);
+    var probe = new KafkaTopicProbe(fixture, TOPIC);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    probe.connectTo(replicas.getFirst(), "unnamed").callApi(createRequest(TOPIC), 5);
+    // The replicas stay connected, but no voter reaches another that is not a replica.
+    for (SimulatedBroker voter : voters) {
+      voters.stream()
+          .filter(other -> !other.equals(voter) && !replicas.containsAll(List.of(voter, other)))
+          .forEach(other -> fixture.blockLink(voter, other));
+    }
+    fixture.runSeconds(5);
+    SimulatedKafkaClient client = probe.connectTo(replicas.getFirst(), "unnamed");
+    assertUnavailable(listEntries(client, createRequest(TOPIC), 5).getFirst());
+
+    client.sendRequest(probe.createRequest(-1, createBatch()), 7);
+
+    assertThat(Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode())).isEqualTo(Errors.NONE);
+  }
+
   /** Its DescribeTopics rejects a response that repeats a topic. */
   @Test
   void givesOnlyErrorToLibrdkafkaAdminClient() {
@@ -159,10 +180,12 @@ class StaleRouteHintTest {
   private SimulatedKafkaClient connectActiveProducer() {
     SimulatedKafkaClient client = connectLibrdkafkaClient();
     client.callApi(createRequest(), 4);
-    MemoryRecords batch =
-        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
-    client.callApi(new KafkaTopicProbe(fixture, TOPIC).createRequest(-1, batch), 7);
+    client.callApi(new KafkaTopicProbe(fixture, TOPIC).createRequest(-1, createBatch()), 7);
     return client;
+  }
+
+  private static MemoryRecords createBatch() {
+    return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
   }
 
   private void stopShard() {
