@@ -10,8 +10,12 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
 - Read: a stale copy of a group without topics can restore departed members.
-- Read: the unclean seal of an active segment ignores the second copy that an interrupted recovery left on an unlisted broker. A sealed segment with no complete and no lost replica cannot be salvaged.
-- Seen in three overloaded runs, and not traced: idempotent KafkaJS stored 1 to 3 records twice at planned disconnects.
+- Read: the unclean seal of an active segment ignores the second copy that an interrupted recovery left on an unlisted broker.
+- Seen: a sealed segment with the same batch damaged on three live replicas stays unreadable, and status names no range. By reading, `seal-unclean` skips it.
+- Read: a trim between a group's default offset and its first fetch triggers `auto.offset.reset`. Old sarama can be removed if a member with its client id joins just after its refused commit.
+- Read: a possibly stored forwarded `acks=0` batch can be dropped after 30 s at a range that is full of producers. A stop may not await a batch that waits behind forwarded ones beyond its timeout.
+- Seen twice, and not traced: six restarts gave librdkafka with `acks=0` 10 and 6 inversions, against 2 and 4 at 231b74e8.
+- Read: a stale `groups.hints` can restore departed Connect members. A resumed coordinator may answer a KIP-848 join with `UNRELEASED_INSTANCE_ID`.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
@@ -37,6 +41,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
+- Read: an fsync that waits for space blocks the worker that may also run the deletions.
 - Seen in the simulator: a broker that has marked a member as dead keeps that verdict while their direct link is cut.
 - Seen on busy CPUs: shard elections repeated for 30 to 100 s after a kill of all brokers.
 - Seen once each: a kafka-python 2.3 member never resumed after faults; a KafkaJS group stalled for 50 s after a member stopped while joining; a librdkafka scan made no progress for 172 s across several faults.
@@ -69,7 +74,7 @@ upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The 
 
 - `bin/audit-promises --seed 770109 --rate 5000` violated `WRITERS_RECOVER` four times on an overloaded host, for Kafka writers with timeouts of 1 and 3 s. No other rule was violated.
 - `cluster start` restarted two decommissioned brokers, which then exited.
-- Java's KIP-848 client repeats a refused conversion almost without backoff. A cooperative Java leader with 40 s per poll completed no rebalance in 170 s, probably because the client takes one protocol step per poll. Cooperative Java groups repeated some records.
+- A cooperative Java leader with 40 s per poll completed no rebalance in 170 s, probably because the client takes one protocol step per poll. Cooperative Java groups repeated some records.
 - With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.
 - By reading: compaction during a data center outage leaves old data in two data centers until the next pass. A dead shard's queued passes may delay other topics' compaction.
 - Unlike Kafka, a config `APPEND` is refused, a maximum compaction lag below the minimum is accepted, and `authorizedOperations` is null.

@@ -15,4 +15,4 @@
 **Cost:** One more round trip at a group's first start in a topic.
 
 **Test:** `GroupStartOffsetTest.readsTopicRecreatedBetweenStartsOfLatestMembers` depends on that race. On two overloaded cores, it failed in 1 of 120 runs without the fix and in none
-of 120 with it, which is weak evidence for the cause.
+of 120 with it, which is weak evidence. On real brokers without the fix, 2 of 100 groups skipped, and none if the first member had run for 2 s.
