@@ -17,9 +17,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.Backoff;
-import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.Endpoint;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -35,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * retries share the same few other brokers, so connections do not grow with the failed requests.
  */
 public final class ControlClient {
-  private static final int MAX_RUNNING_ATTEMPT_COUNT = 8192;
 
   /** Requests overflow to the next broker when a link has this many pending. */
   private static final int BUSY_CALL_COUNT = 512;
@@ -61,14 +58,12 @@ public final class ControlClient {
   private final Environment environment;
   private final BrokerDirectory brokers;
   private final LinkPool<BrokerLink> links;
-  private final ArrayDeque<Request<?, ?>> queuedRequests = new ArrayDeque<>();
-  private final CoalescedTask startTask;
+  private final AttemptWindow window;
   private final BooleanSupplier hasRecentTimeout;
   private long nextConnectNanos;
   private int preferredIndex;
   private int fallbackIndex;
   private long nextFallbackNanos;
-  private int runningAttemptCount;
   private boolean closed;
 
   ControlClient(
@@ -82,7 +77,7 @@ public final class ControlClient {
     this.environment = environment;
     this.brokers = brokers;
     this.links = links;
-    startTask = new CoalescedTask(environment.eventLoop(), this::startQueuedRequests);
+    window = new AttemptWindow(environment.eventLoop());
     preferredIndex = environment.random().nextInt(brokers.getAddresses().size());
   }
 
@@ -145,12 +140,6 @@ public final class ControlClient {
     closed = true;
   }
 
-  private void startQueuedRequests() {
-    while (runningAttemptCount < MAX_RUNNING_ATTEMPT_COUNT && !queuedRequests.isEmpty()) {
-      queuedRequests.remove().startAttempt();
-    }
-  }
-
   private BrokerLink getLink(int index) {
     List<Address> addresses = brokers.getAddresses();
     return links.getLink(Endpoint.ofControlLoop(addresses.get(index % addresses.size())));
@@ -211,6 +200,7 @@ public final class ControlClient {
   private final class Request<Q extends MessageLite, R extends MessageLite> {
     private final RpcMethod<Q, R> method;
     private final Q request;
+    private final AttemptWindow.Bucket bucket;
     private final long deadlineNanos;
     private final Function<R, Result<R>> responseCheck;
     private final Consumer<Result<R>> callback;
@@ -232,15 +222,16 @@ public final class ControlClient {
       this.request = request;
       this.responseCheck = responseCheck;
       this.callback = callback;
+      bucket = window.getBucket(request);
       deadlineNanos = environment.clock().getNanoTime() + timeoutNanos;
     }
 
     void enqueueAttempt() {
-      queuedRequests.add(this);
-      startTask.requestRun();
+      window.submitAttempt(bucket, this::startAttempt);
     }
 
-    void startAttempt() {
+    /** Returns whether an attempt was sent. */
+    boolean startAttempt() {
       if (closed) {
         reportFailure(Failures.create(ErrorCode.UNREACHABLE, "the client is closed"));
       } else if (getRemainingNanos() <= 0) {
@@ -249,8 +240,9 @@ public final class ControlClient {
                 lastFailure,
                 Failures.createOverloaded("the request expired in the client's queue", 0)));
       } else {
-        sendAttempt();
+        return sendAttempt();
       }
+      return false;
     }
 
     private int selectUntriedIndex() {
@@ -265,7 +257,7 @@ public final class ControlClient {
       return selectBrokerIndex(selectFallbackIndex(), failedIndexes);
     }
 
-    private void sendAttempt() {
+    private boolean sendAttempt() {
       int index = selectUntriedIndex();
       if (index < 0) {
         Failure outage = getLink(preferredIndex).getOutage();
@@ -276,9 +268,8 @@ public final class ControlClient {
                     + (outage == null
                         ? "new connections have not been answered"
                         : outage.getMessage())));
-        return;
+        return false;
       }
-      runningAttemptCount++;
       getLink(index).setTemporary(index != preferredIndex);
       getLink(index)
           .call(
@@ -288,13 +279,11 @@ public final class ControlClient {
               (result, _) ->
                   handleResult(
                       index, result.isSuccess() ? responseCheck.apply(result.getValue()) : result));
+      return true;
     }
 
     private void handleResult(int brokerIndex, Result<R> result) {
-      runningAttemptCount--;
-      if (!queuedRequests.isEmpty()) {
-        startTask.requestRun();
-      }
+      window.finishAttempt(bucket);
       if (result.isFailure()
           && Failures.isRetryable(result.getFailure())
           // Only the caller's next poll ends a rebalance.

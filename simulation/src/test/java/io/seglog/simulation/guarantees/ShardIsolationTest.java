@@ -77,8 +77,7 @@ class ShardIsolationTest {
   @Test
   void retriesOfManyLookupsShareFewConnections() {
     List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
-    ClusterFixture.setPaused(
-        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    pauseBrokers(pausedIds);
     fixture.runSeconds(5);
     long initialCount = countClientConnections(pausedIds);
     var admin = new AdminCore(fixture.cluster.addClient(Duration.ofSeconds(5)));
@@ -94,6 +93,38 @@ class ShardIsolationTest {
     assertThat(countClientConnections(pausedIds) - initialCount).isLessThanOrEqualTo(1);
   }
 
+  /** The client's window holds 8,192 attempts, and each one for the dead shard takes 2 s. */
+  @ParameterizedTest(name = "deadLookupCount={0}")
+  @ValueSource(ints = {4000, 20_000})
+  void lookupsOfDeadShardDelayNoOtherRequest(int deadLookupCount) {
+    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
+    List<String> topics =
+        IntStream.range(0, 5 * deadLookupCount).mapToObj(index -> "topic-" + index).toList();
+    String liveTopic = listTopicsWithQuorum(topics, pausedIds).getFirst();
+    List<String> deadTopics =
+        topics.stream()
+            .filter(topic -> listVoterIds(topic).containsAll(pausedIds))
+            .limit(deadLookupCount)
+            .toList();
+    fixture.createTopic(liveTopic);
+    pauseBrokers(pausedIds);
+    fixture.runSeconds(10);
+
+    List<Result<TopicInfo>> results = new ArrayList<>();
+    deadTopics.forEach(topic -> fixture.admin.lookupTopic(topic, results::add));
+
+    for (int count = 0; count < 8; count++) {
+      fixture.runSeconds(1);
+      long startNanos = fixture.simulator.getNanoTime();
+      fixture.<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(liveTopic, callback));
+      fixture.getShard(0);
+      assertThat(Duration.ofNanos(fixture.simulator.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(1));
+    }
+    fixture.runSeconds(5);
+    assertThat(results).hasSize(deadLookupCount).allMatch(Result::isFailure);
+  }
+
   @Test
   void storageQuotaIsSetEnforcedAndFreedWhileEveryVoterOfAnotherShardIsDown() {
     List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList();
@@ -103,8 +134,7 @@ class ShardIsolationTest {
             .filter(name -> listVoterIds(name).stream().filter(pausedIds::contains).count() < 3)
             .findFirst()
             .orElseThrow();
-    ClusterFixture.setPaused(
-        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    pauseBrokers(pausedIds);
     fixture.runSeconds(30);
     fixture.createTopic(topic);
     fixture.sendRecord(topic);
@@ -152,8 +182,7 @@ class ShardIsolationTest {
     List<String> storedTopics =
         describeLogDirectory(broker).topics().stream().map(topic -> topic.name()).toList();
 
-    ClusterFixture.setPaused(
-        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    pauseBrokers(pausedIds);
     fixture.runSeconds(10);
 
     DescribeLogDirsResult directory = describeLogDirectory(broker);
@@ -162,6 +191,11 @@ class ShardIsolationTest {
         .map(topic -> topic.name())
         .isSubsetOf(otherTopics)
         .containsAll(storedTopics.stream().filter(otherTopics::contains).toList());
+  }
+
+  private void pauseBrokers(List<Integer> brokerIds) {
+    ClusterFixture.setPaused(
+        brokerIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
   }
 
   private DescribeLogDirsResult describeLogDirectory(SimulatedBroker broker) {
