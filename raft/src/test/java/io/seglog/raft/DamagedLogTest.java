@@ -3,6 +3,7 @@ package io.seglog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A and B lose entries at once, but know their terms, their votes and where their logs ended. */
 class DamagedLogTest {
@@ -72,7 +73,7 @@ class DamagedLogTest {
   void electsNoLeaderAfterFurtherDamageWithoutSummary() {
     damageFirstRecords();
 
-    group.listMembers("AB").forEach(member -> member.restartOn(member.disk.withDamagedRecord(1)));
+    damageRecordsWithoutSummary();
 
     group.assertNoLeaderIsElected("ABC");
   }
@@ -117,6 +118,20 @@ class DamagedLogTest {
         .forEach(member -> member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY)));
 
     group.assertConvergence("ABC");
+  }
+
+  /** C has every entry, but A and B cannot prove their terms, votes and last positions. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void recoversFromIntactVoterAfterDamageWithoutSummary() {
+    group.commitCommands('A', "ABC", 3);
+    damageRecordsWithoutSummary();
+
+    group.assertConvergence("ABC");
+  }
+
+  private void damageRecordsWithoutSummary() {
+    group.listMembers("AB").forEach(member -> member.restartOn(member.disk.withDamagedRecord(1)));
   }
 
   private void damageFirstRecords() {

@@ -18,6 +18,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a broker that is cut off from its peers tells the Kafka clients that still reach it. */
 class IsolatedBrokerClientsTest {
@@ -96,14 +97,7 @@ class IsolatedBrokerClientsTest {
       String name = "topic-" + index;
       Errors error = createTopic(connectJavaClient(minorityIds.getFirst()), name);
 
-      boolean hasQuorum =
-          cluster
-              .getControlLoop()
-              .membership()
-              .getShardMap()
-              .findShardByHash(TopicNames.hashName(name))
-              .getVoterIdsList()
-              .containsAll(minorityIds);
+      boolean hasQuorum = areVotersOfTopic(minorityIds, name);
       assertThat(error).as(name).isEqualTo(hasQuorum ? Errors.NONE : Errors.NOT_CONTROLLER);
       outcomes.add(hasQuorum);
     }
@@ -132,6 +126,45 @@ class IsolatedBrokerClientsTest {
 
   private static int fetchControllerId(SimulatedKafkaClient client) {
     return ((MetadataResponseData) client.callApi(new MetadataRequestData(), 12)).controllerId();
+  }
+
+  /** After {@code NOT_COORDINATOR}, a member could continue at the majority's coordinator. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void releasesGroupInMinorityWithQuorumOfOtherShard() {
+    var shardMap = cluster.getControlLoop().membership().getShardMap();
+    int peerId =
+        shardMap.listShards().stream()
+            .filter(shard -> shard.getVoterIdsList().contains(coordinator.getId()))
+            .flatMap(shard -> shard.getVoterIdsList().stream())
+            .filter(id -> id != coordinator.getId())
+            .findFirst()
+            .orElseThrow();
+    List<Integer> minorityIds = List.of(coordinator.getId(), peerId);
+    String topic =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "topic-" + index)
+            .filter(name -> !areVotersOfTopic(minorityIds, name))
+            .findFirst()
+            .orElseThrow();
+    cluster.createTopic(topic, 1);
+    var member = new ClassicMember(cluster, JAVA, topic);
+    member.takeRanges(topic, 1);
+
+    isolateBrokers(minorityIds);
+    cluster.simulator.runFor(Duration.ofSeconds(40));
+
+    assertThat(member.commitOffset(topic, 0)).isIn(Errors.NONE, Errors.NOT_COORDINATOR);
+  }
+
+  private boolean areVotersOfTopic(List<Integer> brokerIds, String topic) {
+    return cluster
+        .getControlLoop()
+        .membership()
+        .getShardMap()
+        .findShardByHash(TopicNames.hashName(topic))
+        .getVoterIdsList()
+        .containsAll(brokerIds);
   }
 
   private SimulatedKafkaClient connectJavaClient(int brokerId) {

@@ -243,6 +243,19 @@ class KafkaJsProducerTest {
     assertAll(() -> assertThat(error.exception() instanceof RetriableException).isFalse());
   }
 
+  /** The outage ends well within the client's timeout. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void storesIdempotentBatchAfterShortShardOutage() {
+    startShardOutage(true);
+
+    sendBatch(true, 0);
+    fixture.runSeconds(5);
+    ClusterFixture.setPaused(fixture.cluster.getBrokers(), false);
+
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+  }
+
   private static ClusterFixture createFixture() {
     var fixture = new ClusterFixture(9, SHARD_COUNT, settings -> settings);
     fixture.createTopic(ClusterFixture.TOPIC);

@@ -6,8 +6,10 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The minority side of a partition must not exclude a broker that runs on the other side. */
 class MinorityExclusionTest {
@@ -41,13 +43,36 @@ class MinorityExclusionTest {
     assertThat(declareLastBrokerLost()).matches(Result::isSuccess);
   }
 
-  private void requireRefusalInPartition() {
-    for (SimulatedBroker inside : brokers.subList(0, 2)) {
-      for (SimulatedBroker outside : brokers.subList(2, 5)) {
+  /** Four of seven brokers move to the other side, slowly enough for the shard to replace each. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void refusesExclusionOnMinorityWhoseShardsHaveReplacedTarget() {
+    var insideBrokers = new ArrayList<>(brokers);
+    insideBrokers.addAll(List.of(fixture.cluster.addBroker(), fixture.cluster.addBroker()));
+    fixture.awaitHealth();
+    var outsideBrokers = new ArrayList<SimulatedBroker>();
+    while (outsideBrokers.size() < insideBrokers.size()) {
+      outsideBrokers.add(insideBrokers.removeLast());
+      fixture.simulator.getNetwork().healPartitions();
+      partitionBrokers(insideBrokers, outsideBrokers);
+      fixture.runSeconds(15 * 60);
+    }
+
+    assertThat(declareLastBrokerLost()).matches(Result::isFailure);
+  }
+
+  private void partitionBrokers(
+      List<SimulatedBroker> insideBrokers, List<SimulatedBroker> outsideBrokers) {
+    for (SimulatedBroker inside : insideBrokers) {
+      for (SimulatedBroker outside : outsideBrokers) {
         fixture.blockLink(inside, outside);
         fixture.blockLink(outside, inside);
       }
     }
+  }
+
+  private void requireRefusalInPartition() {
+    partitionBrokers(brokers.subList(0, 2), brokers.subList(2, 5));
     fixture.runSeconds(30);
 
     assertThat(declareLastBrokerLost()).matches(Result::isFailure);

@@ -11,10 +11,13 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Problem;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ListenerProbe;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +147,31 @@ class UnconnectableBrokerTest {
     fixture.awaitAppends();
 
     assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  /** A Kafka client connects to the coordinator, while any broker forwards native requests. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void namesConnectableCoordinatorToKafkaClient() {
+    var fixture = createProbingCluster();
+    int coordinatorId = findCoordinatorId(fixture, 0);
+
+    setSynDropped(fixture, coordinatorId, true);
+
+    assertThat(findCoordinatorId(fixture, (coordinatorId + 1) % 3))
+        .isNotNegative()
+        .isNotEqualTo(coordinatorId);
+  }
+
+  private static int findCoordinatorId(ClusterFixture fixture, int brokerId) {
+    var client =
+        new SimulatedKafkaClient(
+            fixture.cluster,
+            fixture.client.getEnvironment(),
+            fixture.cluster.findBroker(brokerId).orElseThrow(),
+            SimulatedKafkaClient.JAVA);
+    var request = new FindCoordinatorRequestData().setKey("billing");
+    return ((FindCoordinatorResponseData) client.callApi(request, 3)).nodeId();
   }
 
   /** Starts the probes, as the main method of a real broker does. */
