@@ -42,6 +42,7 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   private final Queue<RequestHeader> pendingHeaders = new ArrayDeque<>();
   private final Queue<ApiMessage> responses = new ArrayDeque<>();
   private String clientId = "test";
+  private Runnable decodingListener = () -> {};
   private int nextCorrelationId;
   private boolean closed;
   private boolean decodingEnabled = true;
@@ -118,6 +119,11 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
     decodingEnabled = false;
   }
 
+  /** {@code listener} runs after this client has decoded a response. */
+  public void setDecodingListener(Runnable listener) {
+    decodingListener = listener;
+  }
+
   public void setClientId(String clientId) {
     this.clientId = clientId;
   }
@@ -145,6 +151,7 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
     ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
     responses.add(AbstractResponse.parseResponse(bytes, pendingHeaders.remove()).data());
     assertThat(bytes.remaining()).as("bytes after the response").isZero();
+    decodingListener.run();
   }
 
   @Override

@@ -35,6 +35,7 @@ import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -421,9 +422,7 @@ final class ClusterFixture {
     for (String path : disk.listFiles()) {
       int position;
       try (DiskFile file = disk.openFile(path)) {
-        ByteBuffer contents = ByteBuffer.allocate((int) file.getSizeBytes());
-        file.read(contents, 0);
-        position = ByteBufUtil.indexOf(pattern, Unpooled.wrappedBuffer(contents.array()));
+        position = ByteBufUtil.indexOf(pattern, Unpooled.wrappedBuffer(readIntactBlocks(file)));
       }
       if (position >= 0) {
         fault.accept(path, position);
@@ -431,5 +430,19 @@ final class ClusterFixture {
       }
     }
     assertThat(damagedCount).isPositive();
+  }
+
+  /** Returns zeros for each block that a power loss has left unreadable. */
+  private static byte[] readIntactBlocks(DiskFile file) throws IOException {
+    var contents = new byte[(int) file.getSizeBytes()];
+    for (int position = 0; position < contents.length; position += Disk.BLOCK_SIZE_BYTES) {
+      int length = Math.min(Disk.BLOCK_SIZE_BYTES, contents.length - position);
+      try {
+        file.read(ByteBuffer.wrap(contents, position, length), position);
+      } catch (IOException _) {
+        // The broker cannot read this block either.
+      }
+    }
+    return contents;
   }
 }

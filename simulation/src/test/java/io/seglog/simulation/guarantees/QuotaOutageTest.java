@@ -37,8 +37,7 @@ class QuotaOutageTest {
   @ValueSource(booleans = {false, true})
   void countsLastKnownBytesOfDeadShardAndStopsNoOtherTeam(boolean restartsBrokers) {
     List<Integer> deadIds = fixture.getShard(0).getVoterIdsList();
-    Predicate<List<Integer>> keepsQuorum =
-        ids -> ids.stream().filter(deadIds::contains).count() < 3;
+    Predicate<List<Integer>> keepsQuorum = ids -> keepsQuorum(ids, deadIds, restartsBrokers);
     String deadTopic = findTopicName("team.", deadIds::equals);
     String liveTopic = findTopicName("team.", keepsQuorum);
     String smallTopic = findTopicName("small.", keepsQuorum);
@@ -202,7 +201,8 @@ class QuotaOutageTest {
   void ignoresOutdatedEstimateOfReturningBroker() {
     SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
     List<Integer> deadIds = findVoterIdsWithout(first);
-    String liveTopic = findTopicNameWithQuorum(deadIds);
+    String liveTopic =
+        findTopicName("team.live", ids -> keepsQuorum(ids, deadIds, ids.contains(first.getId())));
     fillQuota("team.old");
     first.getMachine().cutPower();
     fixture.runSeconds(15);
@@ -362,7 +362,13 @@ class QuotaOutageTest {
   }
 
   private String findTopicNameWithQuorum(List<Integer> deadIds) {
-    return findTopicName("team.live", ids -> ids.stream().filter(deadIds::contains).count() < 3);
+    return findTopicName("team.live", ids -> keepsQuorum(ids, deadIds, /* restartsVoter= */ false));
+  }
+
+  /** A restarted voter counts only after a quorum of the others has committed its rejoin (G6). */
+  private static boolean keepsQuorum(
+      List<Integer> voterIds, List<Integer> deadIds, boolean restartsVoter) {
+    return voterIds.stream().filter(deadIds::contains).count() + (restartsVoter ? 1 : 0) < 3;
   }
 
   private List<String> listHostNames(Predicate<SimulatedBroker> filter) {

@@ -103,6 +103,8 @@ class ResponseMemoryTest {
             instance.dataLoops().stream().map(DataLoop::getEventLoop))
         .distinct()
         .forEach(loop -> repeatTask(loop, sampleAllocation));
+    // One event of the clients' loop can also decode many responses.
+    clients.forEach(client -> client.setDecodingListener(sampleAllocation));
     fixture.simulator.runUntil(
         () -> {
           sampleAllocation.run();
