@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KafkaUncleanSealTest {
   private static final int PRODUCE_VERSION = 9;
 
-  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(1);
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, TOPIC);
   private SimulatedKafkaClient connection = topic.connectTo(topic.findLeader(), "librdkafka");
   private short producerEpoch;

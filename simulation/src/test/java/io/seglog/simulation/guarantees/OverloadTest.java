@@ -90,9 +90,16 @@ class OverloadTest {
   @Test
   void completesCreationsThatOverflowTheShardQueue() {
     List<Result<TopicInfo>> results = new ArrayList<>();
-    var admin = new AdminCore(fixture.cluster.addClient(Duration.ofMinutes(2)));
+    // Each broker's router has the shard's queue limit, so only several brokers surely exceed it.
+    List<AdminCore> admins =
+        IntStream.range(0, 20)
+            .mapToObj(_ -> new AdminCore(fixture.cluster.addClient(Duration.ofMinutes(2))))
+            .toList();
     IntStream.range(0, 1000)
-        .forEach(index -> admin.createTopic("topic-" + index, 1, Map.of(), results::add));
+        .forEach(index ->
+            admins
+                .get(index % admins.size())
+                .createTopic("topic-" + index, 1, Map.of(), results::add));
 
     fixture.waitUntil(() -> results.size() == 1000);
 
