@@ -32,7 +32,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.
 - Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
-- Read: over 8,192 requests for a dead shard could fill the window of `ControlClient`, and delay other topics.
+- Read: `LogFetcher` might replace the only intact copy of an entry with a stale branch of a higher term, which would leave the shard down.
+- Seen: with two of four hosts silent, `declare-lost` reports a timeout instead of the advice to add brokers. In a shard outage, kafka-python 2.3's `describe_topics` raised "31 is not a valid ACLOperation".
 - Read: an expired call can close the Raft connection to a broker that accepts no new ones.
 - Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2; one duplicate of idempotent KafkaJS at a kill.
 - Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.
@@ -61,7 +62,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 but any change that shifts the random stream can flip them. The causes are not known. The former has 23 recoveries at its seed, against a limit of 24, and 11 to 25 at seeds 1 to 12.
 One more event loop task per replica report raised that to 25, and left the other seeds within 1.
 
-[Eased tests](eased-tests.md) has one more, and judges the fault tests that were changed after they failed.
+[Seed-dependent tests](seed-dependent-tests.md) traces others. [Eased tests](eased-tests.md) has one more, and judges the fault tests that were changed after they failed.
 
 ## Not checked on real processes
 

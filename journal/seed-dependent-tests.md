@@ -1,7 +1,7 @@
 # Tests that failed when the random stream shifted
 
 Starting `ListenerProbe` on simulated brokers changes each test's layout and timing. Two model-run trials, on different commits, failed the tests below.
-Simulated brokers still do not start the probe, because the last two failures remain. To repeat them, call `ListenerProbe.startProbes` in `SimulatedBroker.handleStartup` at the commit that added this file.
+Simulated brokers still do not start the probe, because the last three failures remain. To repeat them, call `ListenerProbe.startProbes` in `SimulatedBroker.handleStartup` at the commit that added this file.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -11,6 +11,6 @@ Simulated brokers still do not start the probe, because the last two failures re
 | `DamagedActiveSegmentTest` | `damageRecord` searched a Raft journal in which the power loss had left an unreadable block. | It skips such blocks. |
 | `KafkaUncleanSealTest` | Both wiped replicas were voters, and the shard had no quorum after the third replica's restart. | At most one replica is a voter. One native record precedes the Kafka batches. |
 | `OverloadTest.completesCreationsThatOverflowTheShardQueue` | The router's queue refused 2,005 attempts, and the shard's queue none. | Twenty clients send the 1,000 creations. |
-| `FailingDiskTest.refusesEachAppendToFullClusterWithinSecondsAndNamesCause`, at 1 of 6 seeds | A follower fills first and closes its connection. A recovery could include the batches in flight, so they get `OUTCOME_UNKNOWN`. | **Weaker:** after a truncating seal, the first 15 records may have that code, if the message names `DISK_FULL`. A definite refusal would have to wait for the seal's commit; that was not built. |
+| `FailingDiskTest.refusesEachAppendToFullClusterWithinSecondsAndNamesCause`, at 1 of 6 seeds | A follower fills first and closes its connection. A recovery could include the batches in flight, so they get `OUTCOME_UNKNOWN`. | None. A definite refusal would have to wait for the seal's commit; that was not built. |
 | `UncleanSealTest.describesAndRepairsTheEmptySegmentOfAnUncleanSealAtOffsetZero` | The three wiped replicas were three of five voters. | None yet. It needs `createWithFewVotingReplicas`. |
 | `QuotaOutageTest.ignoresDeletedTopicOfLaggingFollower` | **Not traced, and probably a bug.** The lagging follower was broker 0, which also measures quotas. Appends below the quota were refused retryably until they expired. Its estimate from before the deletion may survive the partition. | None. |

@@ -138,7 +138,8 @@ class StaleRouteHintTest {
 
     client.sendRequest(probe.createRequest(-1, createBatch()), 7);
 
-    assertThat(Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode())).isEqualTo(Errors.NONE);
+    assertThat(Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode()))
+        .isEqualTo(Errors.NONE);
   }
 
   /** Its DescribeTopics rejects a response that repeats a topic. */
