@@ -6,7 +6,7 @@
 
 **Symptom:** `FaultSuiteTest` failed once at a load average of 160 on 32 cores: a reader was "slower than the producers", at offset 8,978 of 12,287.
 
-It failed again in the same way, with a buffer of 2,470 bytes, at a load of about 100 with up to 50% of steal time.
+It failed twice more in the same way, with a buffer of 2,470 bytes, at loads of about 80 and 100 with up to 50% of steal time.
 
 **Cause:** The reader was not stuck. The workload draws buffers from 1 KiB, and rewinds readers at random, so one with 1.5 to 6.5 KiB may have a whole range to read when the operations
 stop. It keeps one or two reads in flight, as its buffer requires, and needs thousands of round trips. The suite stopped the native clients and timed their readers

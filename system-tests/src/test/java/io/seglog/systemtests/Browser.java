@@ -110,10 +110,6 @@ final class Browser implements AutoCloseable {
         Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
     processes.forEach(ProcessHandle::destroyForcibly);
     process.onExit().join();
-    // A child can still write to the profile. One that has exited has no command, even as a zombie.
-    TestCluster.waitUntil(
-        "the browser's children have exited",
-        () -> processes.stream().noneMatch(child -> child.info().command().isPresent()));
   }
 
   private String readText() {

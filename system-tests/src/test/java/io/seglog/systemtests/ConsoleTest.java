@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +35,8 @@ class ConsoleTest {
 
   @BeforeAll
   static void createTopicsAndGroups() throws IOException {
-    browser = new Browser(CLUSTER.getDirectory().resolve("browser"));
+    // An exiting child of the browser can still write, so the cluster must not delete the profile.
+    browser = new Browser(Files.createTempDirectory(Path.of("target").toAbsolutePath(), "browser"));
     IntStream.range(10, 70)
         .mapToObj(index -> CLUSTER.getAdmin().createTopic("shop.Orders-" + index, 1, Map.of()))
         .toList()
