@@ -90,7 +90,13 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   private void startBroker(int brokerId, Path dataDirectory, UnaryOperator<Settings> overrides)
       throws IOException {
-    addresses.add(new Address(HOST, findFreePort()));
+    int kafkaPort;
+    // Both stay bound until both are chosen, or the kernel could return one port twice.
+    try (ServerSocket nativeSocket = bindFreePort();
+        ServerSocket kafkaSocket = bindFreePort()) {
+      addresses.add(new Address(HOST, nativeSocket.getLocalPort()));
+      kafkaPort = kafkaSocket.getLocalPort();
+    }
     Settings settings =
         BrokerConfig.validateSettings(
             Map.of(
@@ -98,7 +104,7 @@ public final class EmbeddedCluster implements AutoCloseable {
                 "data.dir", dataDirectory.toString(),
                 "datacenter", "dc" + brokerId,
                 "port", String.valueOf(getAddress(brokerId).port()),
-                "kafka.port", String.valueOf(findFreePort()),
+                "kafka.port", String.valueOf(kafkaPort),
                 "seeds", getAddress(0).toString(),
                 "data.loops", "2",
                 "storage.cache.bytes", "2MiB",
@@ -114,9 +120,7 @@ public final class EmbeddedCluster implements AutoCloseable {
     }
   }
 
-  private static int findFreePort() throws IOException {
-    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
-      return socket.getLocalPort();
-    }
+  private static ServerSocket bindFreePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.ofLiteral(HOST));
   }
 }
