@@ -33,4 +33,7 @@ The series on 5e8ad0d8 has a higher p99.9 with both clients. The cause was not t
 | Kafka | Acknowledgement p99.9, ms | 26.4; 23.8; 24.1 | 25.2; 27.1; 27.0 |
 | Kafka | Broker CPU, cores | 4.6; 4.6; 4.8 | 4.8; 4.6; 5.0 |
 
+A native series on d5b4f1ea repeats that: p99 of 10.7, 8.5 and 9.7 ms against 10.2, 9.5 and 9.6 for 0.2; p99.9 of 22.4, 17.2 and 22.0 ms against 17.9, 13.1 and 14.9;
+and 4.6, 4.0 and 4.2 cores against 4.5, 4.3 and 4.2.
+
 Saturation, TLS, compressed Kafka batches, failovers, topic churn and separate hosts were not measured. Each file in [bugs](bugs) gives its own fix's other costs.
