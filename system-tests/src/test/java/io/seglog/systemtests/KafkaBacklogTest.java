@@ -1,13 +1,11 @@
 package io.seglog.systemtests;
 
-import static io.seglog.systemtests.SecurityFiles.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A graceful stop stores the records with {@code acks=0} that a write quota has delayed. */
@@ -40,19 +38,8 @@ class KafkaBacklogTest extends SecuredClusterTest {
     int leaderId =
         cluster.getAdmin().createTopic(TOPIC, 1, Map.of()).join().getRoutes(0).getLeaderId();
     var flushMarker = files.root().resolve("flushed");
-    var builder =
-        new ProcessBuilder(
-            "/usr/bin/python3",
-            "-c",
-            SCRIPT,
-            cluster.readState().kafkaBootstrap(),
-            files.getFile("ca.pem").toString(),
-            TOPIC,
-            String.valueOf(RECORD_COUNT),
-            flushMarker.toString());
     var producer =
-        CompletableFuture.supplyAsync(
-            () -> Programs.runProgram(builder, PASSWORD), Thread::startVirtualThread);
+        startPythonClient(SCRIPT, TOPIC, String.valueOf(RECORD_COUNT), flushMarker.toString());
     TestCluster.waitUntil("the producer has flushed", () -> flushMarker.toFile().exists());
     cluster.stopBrokers(List.of(leaderId));
     producer.join().requireSuccess();

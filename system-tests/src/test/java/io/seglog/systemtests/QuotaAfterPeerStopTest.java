@@ -1,6 +1,5 @@
 package io.seglog.systemtests;
 
-import static io.seglog.systemtests.SecurityFiles.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -9,7 +8,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -46,19 +44,8 @@ class QuotaAfterPeerStopTest extends SecuredClusterTest {
     int leaderId =
         cluster.getAdmin().createTopic(TOPIC, 1, Map.of()).join().getRoutes(0).getLeaderId();
     Path stopMarker = files.root().resolve("stop");
-    var builder =
-        new ProcessBuilder(
-            "/usr/bin/python3",
-            "-c",
-            SCRIPT,
-            cluster.readState().kafkaBootstrap(),
-            files.getFile("ca.pem").toString(),
-            TOPIC,
-            String.valueOf(leaderId),
-            stopMarker.toString());
     var producer =
-        CompletableFuture.supplyAsync(
-            () -> Programs.runProgram(builder, PASSWORD), Thread::startVirtualThread);
+        startPythonClient(SCRIPT, TOPIC, String.valueOf(leaderId), stopMarker.toString());
     try {
       TestCluster.waitUntil("the quota delays appends", () -> sumMetric(DELAY_METRIC) > 10);
       List<Integer> peerIds = Stream.of(0, 1, 2).filter(id -> id != leaderId).toList();

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.TestInstance;
@@ -76,5 +77,22 @@ abstract class SecuredClusterTest {
     return cluster.readState().brokers().stream()
         .mapToLong(broker -> files.readMetric(broker, name))
         .sum();
+  }
+
+  /**
+   * The script's first arguments are the bootstrap servers and the authority. It reads the
+   * password.
+   */
+  CompletableFuture<CommandResult> startPythonClient(String script, String... arguments) {
+    var builder =
+        new ProcessBuilder(
+            "/usr/bin/python3",
+            "-c",
+            script,
+            cluster.readState().kafkaBootstrap(),
+            files.getFile("ca.pem").toString());
+    builder.command().addAll(List.of(arguments));
+    return CompletableFuture.supplyAsync(
+        () -> Programs.runProgram(builder, SecurityFiles.PASSWORD), Thread::startVirtualThread);
   }
 }

@@ -13,6 +13,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +58,29 @@ public final class TopicCommand {
     }
   }
 
+  static final class ConfigOption {
+    @Option(
+        names = "--config",
+        paramLabel = "KEY=VALUE",
+        converter = KeyValue.Converter.class,
+        description = CONFIG_DESCRIPTION)
+    List<KeyValue> entries = new ArrayList<>();
+
+    Map<String, String> collectValues() {
+      Map<String, String> valuesByKey = new LinkedHashMap<>();
+      for (KeyValue config : entries) {
+        if (valuesByKey.put(config.key(), config.value()) != null) {
+          throw CommandException.fromFailure(
+              "",
+              Failures.create(
+                  ErrorCode.INVALID_CONFIG,
+                  "--config repeats key " + Failures.quoteText(config.key())));
+        }
+      }
+      return valuesByKey;
+    }
+  }
+
   private final Terminal terminal;
 
   public TopicCommand(Terminal terminal) {
@@ -81,12 +105,7 @@ public final class TopicCommand {
               description =
                   "Ranges, each an ordered log like a Kafka partition. Default: ${DEFAULT-VALUE}")
           int rangeCount,
-      @Option(
-              names = "--config",
-              paramLabel = "KEY=VALUE",
-              converter = KeyValue.Converter.class,
-              description = CONFIG_DESCRIPTION)
-          @Nullable List<KeyValue> configs,
+      @Mixin ConfigOption configs,
       @Option(
               names = "--if-not-exists",
               description = "Succeeds without a change if the topic exists.")
@@ -96,7 +115,7 @@ public final class TopicCommand {
       printTopic(
           options,
           "Created",
-          options.callAdmin(admin -> admin.createTopic(name, rangeCount, collectConfigs(configs))));
+          options.callAdmin(admin -> admin.createTopic(name, rangeCount, configs.collectValues())));
     } catch (CompletionException e) {
       if (!(existingAccepted
           && e.getCause() instanceof SeglogException cause
@@ -122,19 +141,14 @@ public final class TopicCommand {
               converter = Converters.Count.class,
               description = "Raises the range count to N, which changes the range of most keys.")
           int rangeCount,
-      @Option(
-              names = "--config",
-              paramLabel = "KEY=VALUE",
-              converter = KeyValue.Converter.class,
-              description = CONFIG_DESCRIPTION)
-          @Nullable List<KeyValue> configs,
+      @Mixin ConfigOption configs,
       @Option(
               names = "--reset-config",
               paramLabel = "KEY",
               description = "Restores the default of a config. Repeatable.")
           @Nullable Set<String> resetKeys,
       @Mixin ClientOptions options) {
-    if (rangeCount == 0 && configs == null && resetKeys == null) {
+    if (rangeCount == 0 && configs.entries.isEmpty() && resetKeys == null) {
       throw new CommandException(
           CommandException.USAGE_STATUS, "expected --ranges, --config or --reset-config");
     }
@@ -145,7 +159,7 @@ public final class TopicCommand {
             admin.alterTopic(
                 name,
                 rangeCount,
-                collectConfigs(configs),
+                configs.collectValues(),
                 requireNonNullElse(resetKeys, Set.of()))));
     if (rangeCount > 0) {
       terminal.printMessage(
@@ -165,12 +179,7 @@ public final class TopicCommand {
         "  seglog topic defaults --config retention.ms=86400000"
       })
   void alterDefaults(
-      @Option(
-              names = "--config",
-              paramLabel = "KEY=VALUE",
-              converter = KeyValue.Converter.class,
-              description = CONFIG_DESCRIPTION)
-          @Nullable List<KeyValue> configs,
+      @Mixin ConfigOption configs,
       @Option(
               names = "--reset-config",
               paramLabel = "KEY",
@@ -179,10 +188,10 @@ public final class TopicCommand {
       @Mixin ClientOptions options) {
     Map<String, String> defaults =
         options.callAdmin(admin ->
-            configs == null && resetKeys == null
+            configs.entries.isEmpty() && resetKeys == null
                 ? admin.getTopicDefaults()
                 : admin.alterTopicDefaults(
-                    collectConfigs(configs), requireNonNullElse(resetKeys, Set.of())));
+                    configs.collectValues(), requireNonNullElse(resetKeys, Set.of())));
     terminal.printResult(
         options.json,
         defaults,
@@ -306,20 +315,6 @@ public final class TopicCommand {
         options.json,
         Map.of("sealed", true),
         "Range %d of %s is sealed".formatted(target.index, target.topic));
-  }
-
-  private static Map<String, String> collectConfigs(@Nullable List<KeyValue> configs) {
-    Map<String, String> valuesByKey = new LinkedHashMap<>();
-    for (KeyValue config : requireNonNullElse(configs, List.<KeyValue>of())) {
-      if (valuesByKey.put(config.key(), config.value()) != null) {
-        throw CommandException.fromFailure(
-            "",
-            Failures.create(
-                ErrorCode.INVALID_CONFIG,
-                "--config repeats key " + Failures.quoteText(config.key())));
-      }
-    }
-    return valuesByKey;
   }
 
   private void printTopic(ClientOptions options, String verb, TopicInfo topic) {
