@@ -173,16 +173,23 @@ public final class GroupCoordinator {
                 return;
               }
               GroupTopics topics = hosted.get().getTopics();
+              boolean wasActive = hosted.get().isActive();
               // Precedes the read: a member that has seen later offsets reports no initial range.
               LatestStarts starts = hosted.get().getMembers().captureLatestStarts();
               new OffsetReader(context.shards(), topics::awaitCommits)
                   .fetchOffsets(
                       request,
-                      result ->
-                          callback.accept(
-                              result
-                                  .map(topics::markRecreatedTopics)
-                                  .map(starts::addInitialRangeCounts)));
+                      result -> {
+                        if (wasActive && hosted.get().isDiscarded()) {
+                          // Only the next coordinator knows the positions without a commit.
+                          callback.accept(Result.ofFailure(HostedGroup.DISCARDED));
+                          return;
+                        }
+                        callback.accept(
+                            result
+                                .map(topics::markRecreatedTopics)
+                                .map(starts::addInitialRangeCounts));
+                      });
             }));
   }
 
