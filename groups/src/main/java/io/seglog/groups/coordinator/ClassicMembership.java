@@ -51,6 +51,9 @@ public final class ClassicMembership {
   /** Clients that send this JoinGroup version keep their id after {@code REBALANCE_IN_PROGRESS}. */
   private static final int FIRST_JOIN_VERSION_WITH_RETAINED_ID = 5;
 
+  /** A dynamic member's id is its client id, a hyphen and a UUID. */
+  private static final int MEMBER_ID_SUFFIX_LENGTH = 37;
+
   /** A report can be lost, but an assignor may also omit a topic on purpose. */
   private static final int MAX_OMISSION_REPORT_COUNT = 3;
 
@@ -322,7 +325,8 @@ public final class ClassicMembership {
     Predicate<String> mayBeDiscarded =
         memberId ->
             client.requestVersion() < FIRST_JOIN_VERSION_WITH_RETAINED_ID
-                && memberId.startsWith(client.clientId() + "-");
+                && memberId.length() == client.clientId().length() + MEMBER_ID_SUFFIX_LENGTH
+                && memberId.startsWith(client.clientId());
     for (String memberId : group.getMembers().listFencedMemberIds(mayBeDiscarded)) {
       group.getMembers().getMember(memberId).isFenced = false;
       if (group.getStateMachine().listClassicMemberIds().contains(memberId)) {

@@ -3,6 +3,7 @@ package io.seglog.simulation.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -34,6 +35,30 @@ class DiscardedMemberIdTest {
     var _ = new ClassicMember(cluster, "unnamed", TOPIC);
 
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  @Test
+  void keepsRefusedMemberWhoseClientIdExtendsThatOfOlderClient() {
+    int shardId = cluster.createTopic(TOPIC, 1).getShardId();
+    ClassicMember member = createUnjoinedMember("billing-1");
+    member.memberId =
+        ((JoinGroupResponseData) member.client.callApi(member.createJoin(), 5)).memberId();
+    member.takeRanges(TOPIC, 1);
+    stopShard(shardId);
+    assertThat(member.commitOffset(TOPIC, 0)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+
+    ClassicMember other = createUnjoinedMember("billing");
+    other.client.sendRequest(other.createJoin(), KAFKA_PYTHON_JOIN_VERSION);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  private ClassicMember createUnjoinedMember(String clientId) {
+    var member = new ClassicMember(cluster, "unnamed", TOPIC, /* instanceId= */ "");
+    member.instanceId = null;
+    member.client.setClientId(clientId);
+    return member;
   }
 
   private ClassicMember startMemberAndStopShard() {
