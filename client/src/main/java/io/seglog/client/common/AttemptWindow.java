@@ -22,7 +22,9 @@ import java.util.function.BooleanSupplier;
 final class AttemptWindow {
   private static final int MAX_RUNNING_COUNT = 8192;
   private static final int MIN_RUNNING_COUNT_PER_BUCKET = 4;
-  private static final int NAME_HASH_BUCKET_SHIFT = 22;
+
+  /** A name hash has 31 bits, and a cluster at most 1,024 shards. */
+  private static final int NAME_HASH_BUCKET_SHIFT = 21;
 
   /** The attempts for one interval of name hashes, or all those that are no metadata operations. */
   static final class Bucket {
