@@ -42,6 +42,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
+- Seen: just after a recreation, OffsetFetch returns no offset for a few seconds. No record was skipped.
 - Read: an fsync that waits for space blocks the worker that may also run the deletions.
 - Seen in the simulator: a broker that has marked a member as dead keeps that verdict while their direct link is cut.
 - Seen on busy CPUs: shard elections repeated for 30 to 100 s after a kill of all brokers.

@@ -142,6 +142,19 @@ class StaleRouteHintTest {
         .isEqualTo(Errors.NONE);
   }
 
+  /** Idempotent KafkaJS lists all topics when it connects, and fails if an entry has an error. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void givesKafkaJsProducerListingWithoutError() {
+    stopShard();
+    SimulatedKafkaClient client =
+        new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "unnamed");
+
+    var response = (MetadataResponseData) client.callApi(createRequest().setTopics(null), 6);
+
+    assertAll(() -> assertThat(response.topics()).allMatch(topic -> topic.errorCode() == 0));
+  }
+
   /** Its DescribeTopics rejects a response that repeats a topic. */
   @Test
   void givesOnlyErrorToLibrdkafkaAdminClient() {
