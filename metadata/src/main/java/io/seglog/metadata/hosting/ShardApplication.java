@@ -23,8 +23,8 @@ public interface ShardApplication<R> {
   R applyCommand(ByteString command);
 
   /**
-   * Captures the state. The result runs on a worker while further commands are applied, and encodes
-   * that state deterministically, in chunks of about 1 MiB at most.
+   * Captures the state. The result runs once on a worker while further commands are applied, and
+   * encodes that state deterministically, in chunks of about 1 MiB at most.
    */
   Supplier<List<ByteString>> captureSnapshot();
 

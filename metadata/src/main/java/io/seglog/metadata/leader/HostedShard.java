@@ -75,7 +75,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   @Override
   public void restoreSnapshot(List<ByteString> chunks) {
     stopLeading();
-    state = ShardSnapshots.decodeState(group.getShardInfo().getShardId(), chunks);
+    int shardId = group.getShardInfo().getShardId();
+    // The heap may not hold both states. An exception from the decoder stops the replica.
+    state = new ShardState(shardId);
+    state = ShardSnapshots.decodeState(shardId, chunks);
     fence = new ChangeFence(context);
   }
 

@@ -8,10 +8,13 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
+import io.seglog.runtime.disk.ChunkedOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Supplier;
 
 /**
@@ -28,15 +31,17 @@ public final class ShardSnapshots {
   private static final int VERSION_3_COMMAND_VERSION = 4;
 
   private static final int CHUNK_SIZE_BYTES = 1 << 20;
+  private static final int BUFFER_SIZE_BYTES = 16 << 10;
 
   private ShardSnapshots() {}
 
   /**
    * Copies the mutable parts of {@code state}, which shares its segment pages and producer state
-   * with the copy. The result encodes the copy, on any thread.
+   * with the copy. The result encodes the copy once, on any thread, and releases each record that
+   * it has encoded.
    */
   public static Supplier<List<ByteString>> captureState(ShardState state) {
-    var records = new ArrayList<Supplier<? extends MessageLite>>();
+    var records = new ArrayDeque<Supplier<? extends MessageLite>>();
     Supplier<ShardRecord.Builder> header = state.captureHeader();
     int version = selectVersion(state);
     records.add(() -> header.get().setVersion(version).build());
@@ -62,18 +67,23 @@ public final class ShardSnapshots {
     return state.getTopics().listTopics().stream().anyMatch(Topic::needsSnapshotVersion2) ? 2 : 1;
   }
 
-  private static List<ByteString> encodeRecords(List<Supplier<? extends MessageLite>> records) {
-    ByteString.Output output = ByteString.newOutput();
+  private static List<ByteString> encodeRecords(Queue<Supplier<? extends MessageLite>> records) {
+    var buffers = new ArrayList<ByteString>();
+    var output =
+        new ChunkedOutputStream(
+            BUFFER_SIZE_BYTES, (buffer, _) -> buffers.add(ByteString.copyFrom(buffer)));
     try {
       CodedOutputStream codedOutput = CodedOutputStream.newInstance(output);
-      for (Supplier<? extends MessageLite> record : records) {
-        codedOutput.writeMessageNoTag(record.get());
-      }
+      // A second call finds no header and throws.
+      do {
+        codedOutput.writeMessageNoTag(records.remove().get());
+      } while (!records.isEmpty());
       codedOutput.flush();
+      output.close();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    ByteString bytes = output.toByteString();
+    ByteString bytes = ByteString.copyFrom(buffers);
     var chunks = new ArrayList<ByteString>();
     for (int start = 0; start < bytes.size(); start += CHUNK_SIZE_BYTES) {
       chunks.add(bytes.substring(start, Math.min(bytes.size(), start + CHUNK_SIZE_BYTES)));

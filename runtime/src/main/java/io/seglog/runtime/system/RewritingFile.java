@@ -12,8 +12,11 @@ import java.util.List;
  * again. It knows only the changes that were made through it.
  */
 final class RewritingFile implements DiskFile {
-  /** The size of the copies at which the file is synced early. */
   static final int MAX_UNSYNCED_BYTES = 8 << 20;
+
+  /** The size of the copies at which the file is synced early. */
+  private static final int EARLY_SYNC_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 64, 1 << 20, MAX_UNSYNCED_BYTES);
 
   /** Limits the direct buffer that the JDK caches per thread for I/O on heap buffers. */
   private static final int MAX_COPY_BYTES = 256 << 10;
@@ -57,7 +60,7 @@ final class RewritingFile implements DiskFile {
   public synchronized void write(ByteBuffer source, long position) throws IOException {
     long endPosition = position + source.remaining();
     while (source.hasRemaining()) {
-      if (unsyncedBytes >= MAX_UNSYNCED_BYTES) {
+      if (unsyncedBytes >= EARLY_SYNC_BYTES) {
         sync();
       }
       long copyPosition = endPosition - source.remaining();

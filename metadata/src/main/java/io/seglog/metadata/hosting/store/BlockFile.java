@@ -2,17 +2,26 @@ package io.seglog.metadata.hosting.store;
 
 import com.google.protobuf.ByteString;
 import io.seglog.runtime.disk.BadSectorMaskingFile;
+import io.seglog.runtime.disk.ChunkedOutputStream;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Reads and writes a file in {@link BlockFormat}. */
 final class BlockFile implements Closeable {
   /** Limits the direct buffer that the JDK caches per thread for I/O on heap buffers. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  /** A block's contents. They are streamed, because one block can hold a shard's whole log. */
+  interface Payload {
+    /** Writes the same bytes in every call. */
+    void writeTo(OutputStream output) throws IOException;
+  }
 
   private final DiskFile file;
   private final long salt;
@@ -47,11 +56,11 @@ final class BlockFile implements Closeable {
   }
 
   /** Replaces the contents durably, but not atomically. */
-  void writeContents(List<ByteString> blocks) throws IOException {
+  void writeContents(List<Payload> blocks) throws IOException {
     file.truncate(0);
     endPosition = 0;
-    appendSectors(BlockFormat.encodeFileHeader(BlockFormat.VERSION, salt), ByteString.EMPTY);
-    for (ByteString block : blocks) {
+    appendSectors(BlockFormat.encodeFileHeader(BlockFormat.VERSION, salt), _ -> {}, 0);
+    for (Payload block : blocks) {
       writeBlock(block);
     }
     writeEndMarker();
@@ -64,7 +73,7 @@ final class BlockFile implements Closeable {
    * growthBytes} of zeros. Later blocks overwrite them, so their syncs change no file system
    * metadata.
    */
-  void appendBlock(ByteString block, int growthBytes) throws IOException {
+  void appendBlock(Payload block, int growthBytes) throws IOException {
     writeBlock(block);
     if (endPosition >= allocatedBytes) {
       // A large write creates large page cache folios, and each block would dirty a whole one.
@@ -84,10 +93,17 @@ final class BlockFile implements Closeable {
     file.close();
   }
 
-  private void writeBlock(ByteString block) throws IOException {
+  private void writeBlock(Payload block) throws IOException {
+    var checksum = new CRC32C();
+    var output =
+        new ChunkedOutputStream(Disk.BLOCK_SIZE_BYTES, (chunk, _) -> checksum.update(chunk));
+    block.writeTo(output);
+    output.close();
+    int payloadBytes = Math.toIntExact(output.getSizeBytes());
     appendSectors(
-        BlockFormat.encodeBlockHeader(salt, endPosition, block.asReadOnlyByteBuffer().slice()),
-        block);
+        BlockFormat.encodeHeader(salt, endPosition, payloadBytes, (int) checksum.getValue()),
+        block,
+        payloadBytes);
   }
 
   private void writeEndMarker() throws IOException {
@@ -96,25 +112,30 @@ final class BlockFile implements Closeable {
             salt,
             endPosition + BlockFormat.BLOCK_HEADER_BYTES,
             trailer.asReadOnlyByteBuffer().slice());
-    writeSectors(
-        BlockFormat.encodeEndMarker(salt, endPosition),
-        trailer.isEmpty() ? trailer : ByteString.copyFrom(trailerHeader).concat(trailer));
+    ByteString suffix =
+        trailer.isEmpty() ? trailer : ByteString.copyFrom(trailerHeader).concat(trailer);
+    writeSectors(BlockFormat.encodeEndMarker(salt, endPosition), suffix::writeTo, suffix.size());
   }
 
-  private void appendSectors(ByteBuffer header, ByteString payload) throws IOException {
-    endPosition += writeSectors(header, payload);
+  private void appendSectors(ByteBuffer header, Payload payload, int payloadBytes)
+      throws IOException {
+    endPosition += writeSectors(header, payload, payloadBytes);
   }
 
   /** Writes whole sectors at the end, so the file system reads none, and returns their size. */
-  private int writeSectors(ByteBuffer header, ByteString payload) throws IOException {
-    ByteBuffer sectors =
-        ByteBuffer.allocate(
-            BlockFormat.alignUp(header.remaining() + payload.size(), Disk.BLOCK_SIZE_BYTES));
-    payload.copyTo(sectors.put(header));
-    for (int offset = 0; offset < sectors.limit(); offset += MAX_TRANSFER_BYTES) {
-      file.write(sliceTransfer(sectors, offset), endPosition + offset);
-    }
-    return sectors.limit();
+  private int writeSectors(ByteBuffer header, Payload payload, int payloadBytes)
+      throws IOException {
+    int usedBytes = header.remaining() + payloadBytes;
+    int alignedBytes = BlockFormat.alignUp(usedBytes, Disk.BLOCK_SIZE_BYTES);
+    var output =
+        new ChunkedOutputStream(
+            Math.min(alignedBytes, MAX_TRANSFER_BYTES),
+            (chunk, offset) -> file.write(chunk, endPosition + offset));
+    ByteString.copyFrom(header).writeTo(output);
+    payload.writeTo(output);
+    output.write(new byte[alignedBytes - usedBytes]);
+    output.close();
+    return alignedBytes;
   }
 
   private static ByteBuffer sliceTransfer(ByteBuffer bytes, int offset) {

@@ -175,8 +175,7 @@ final class BlockFormat {
         && getChecksumMask(file, position) == checksumMask;
   }
 
-  private static ByteBuffer encodeHeader(
-      long salt, long position, int length, int payloadChecksum) {
+  static ByteBuffer encodeHeader(long salt, long position, int length, int payloadChecksum) {
     ByteBuffer covered = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES);
     covered.putLong(salt).putLong(position).putInt(length).putInt(payloadChecksum).flip();
     return ByteBuffer.allocate(BLOCK_HEADER_BYTES)

@@ -20,8 +20,8 @@ final class JournalEncoder {
   /** The next block without its records. */
   private JournalBatch trailer = JournalBatch.newBuilder().setSequence(1).build();
 
-  ByteString encodeNextBlock(JournalBatch.Builder batch) {
-    ByteString block = batch.mergeFrom(trailer).build().toByteString();
+  BlockFile.Payload encodeNextBlock(JournalBatch.Builder batch) {
+    JournalBatch block = batch.mergeFrom(trailer).build();
     JournalBatch.Builder next = JournalBatch.newBuilder().setSequence(trailer.getSequence() + 1);
     for (JournalRecord record : batch.getRecordsList()) {
       JournalRecord summary =
@@ -40,7 +40,7 @@ final class JournalEncoder {
       cumulativeSummariesByShard.putLast(summary.getShardId(), summary);
     }
     trailer = next.build();
-    return block;
+    return block::writeTo;
   }
 
   ByteString encodeTrailer() {

@@ -71,13 +71,13 @@ final class RaftFiles {
   }
 
   void appendBatch(JournalBatch batch, int growthBytes) throws IOException {
-    ByteString block = encoder.encodeNextBlock(batch.toBuilder());
+    BlockFile.Payload block = encoder.encodeNextBlock(batch.toBuilder());
     Objects.requireNonNull(journal).setTrailer(encoder.encodeTrailer());
     journal.appendBlock(block, growthBytes);
   }
 
   void replaceJournal(SortedMap<Integer, RaftRecord> checkpointsByShard) throws IOException {
-    List<ByteString> blocks = new ArrayList<>();
+    List<BlockFile.Payload> blocks = new ArrayList<>();
     encoder = new JournalEncoder();
     checkpointsByShard.forEach((shardId, checkpoint) ->
         blocks.add(
@@ -91,8 +91,9 @@ final class RaftFiles {
   }
 
   void writeSnapshot(int shardId, RaftSnapshot snapshot) throws IOException {
-    List<ByteString> blocks = new ArrayList<>(snapshot.chunks());
-    blocks.addFirst(snapshot.toHeader().toByteString());
+    List<BlockFile.Payload> blocks = new ArrayList<>();
+    blocks.add(snapshot.toHeader()::writeTo);
+    snapshot.chunks().forEach(chunk -> blocks.add(chunk::writeTo));
     try (BlockFile file = openTemporaryFile()) {
       replaceFile(getSnapshotPath(shardId), file, blocks);
     }
@@ -137,7 +138,7 @@ final class RaftFiles {
         disk.openFile(TEMPORARY_PATH, Disk.OpenOption.CREATE), saltSource.nextLong());
   }
 
-  private void replaceFile(String path, BlockFile temporaryFile, List<ByteString> blocks)
+  private void replaceFile(String path, BlockFile temporaryFile, List<BlockFile.Payload> blocks)
       throws IOException {
     temporaryFile.writeContents(blocks);
     disk.renameFile(TEMPORARY_PATH, path);

@@ -128,7 +128,7 @@ class BlockFormatTest {
     try (var file = new BlockFile(diskFile, salt)) {
       file.writeContents(List.of());
       for (ByteString block : toBlocks(payloads)) {
-        file.appendBlock(block, growthBytes);
+        file.appendBlock(block::writeTo, growthBytes);
       }
       var bytes = new byte[(int) diskFile.getSizeBytes()];
       diskFile.read(ByteBuffer.wrap(bytes), 0);
