@@ -42,6 +42,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
 - Read: `ShardLogInspector` keeps the segment lists that it has replayed.
+- Seen once: `broker decommission` directly after `cluster add` got `UNKNOWN_BROKER`, probably from a broker that had not yet heard of the added one.
+- Seen on a busy host: `bin/check-group-moves` skipped no record, but had three results outside its limits. A native group lost its members when brokers were added, sarama paused for 1,011 ms, and kafka-python repeated two records.
 - Seen: just after a recreation, OffsetFetch returns no offset for a few seconds. No record was skipped.
 - Read: an fsync that waits for space blocks the worker that may also run the deletions.
 - Seen in the simulator: a broker that has marked a member as dead keeps that verdict while their direct link is cut.

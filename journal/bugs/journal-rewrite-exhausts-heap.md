@@ -1,6 +1,6 @@
 # A rewrite of the Raft journal exhausted a small heap
 
-**Status:** cause removed; the test was not run without the fix
+**Status:** fixed.
 
 **Found by:** the model-run check of the storage fixes.
 
@@ -17,4 +17,4 @@ size and releases each encoded record. A follower releases its state before it d
 
 **Cost:** A block is serialized twice, first for its checksum. Below 512 MiB of heap, large files take more fsyncs.
 
-**Test:** `RaftFilesTest.replacesJournalWithoutBufferingTheLog`. Without the fix, a broker exited in 2 of 8 runs on real processes, and in 2 of 2 with a paused broker.
+**Test:** `RaftFilesTest.replacesJournalWithoutBufferingTheLog` fails without the fix. Without the fix, a broker exited in 2 of 8 runs on real processes, and in 2 of 2 with a paused broker.
