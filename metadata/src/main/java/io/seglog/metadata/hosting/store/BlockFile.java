@@ -1,8 +1,8 @@
 package io.seglog.metadata.hosting.store;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.ChunkedOutputStream;
 import io.seglog.runtime.disk.BadSectorMaskingFile;
-import io.seglog.runtime.disk.ChunkedOutputStream;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import java.io.Closeable;

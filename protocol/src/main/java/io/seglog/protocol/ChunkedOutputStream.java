@@ -1,4 +1,4 @@
-package io.seglog.runtime.disk;
+package io.seglog.protocol;
 
 import java.io.IOException;
 import java.io.OutputStream;
