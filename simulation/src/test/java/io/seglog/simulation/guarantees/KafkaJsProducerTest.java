@@ -69,6 +69,38 @@ class KafkaJsProducerTest {
     assertThat(readValues()).isEqualTo(IntStream.range(0, 200).mapToObj(String::valueOf).toList());
   }
 
+  /** The lookup for the second batch fails, and the cache already has the topic's new id. */
+  @Test
+  void keepsOrderOfBatchesThatFallBackToCachedIdOfRecreatedTopic() {
+    int shardLeaderId = fixture.getShard(getShardId(ClusterFixture.TOPIC)).getLeaderId();
+    SimulatedBroker forwarder =
+        listOtherBrokers().stream()
+            .filter(broker -> broker.getId() != shardLeaderId)
+            .findFirst()
+            .orElseThrow();
+    connection = topic.connectTo(forwarder, "unnamed");
+    assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
+    fixture.blockLink(forwarder, leader);
+    sendBatch(false, 1);
+    fixture.simulator.runFor(Duration.ofMillis(10));
+    recreateTopic();
+    var lookup =
+        MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), false).build().data();
+    // Each loop of the broker has its own cache.
+    for (int index = 0; index < 4; index++) {
+      topic.connectTo(forwarder, "unnamed").callApi(lookup, 6);
+    }
+    fixture.cluster.getBrokers().stream()
+        .filter(broker -> !broker.equals(forwarder))
+        .forEach(broker -> fixture.blockLink(forwarder, broker));
+
+    sendBatch(false, 2);
+    fixture.runSeconds(2);
+    fixture.simulator.getNetwork().healPartitions();
+
+    assertThat(readValues()).containsExactly("1", "2");
+  }
+
   @Test
   void answersFirstOffsetSearchInRecreatedTopic() {
     List<SimulatedKafkaClient> clients = new ArrayList<>();
