@@ -92,7 +92,13 @@ final class KafkaAdapter {
     catalog = metadata.getCatalog();
     appenders = new LoopAppenders(context, upgradeWindow, reuseGuard, orderGuard);
     var produceHandler =
-        new ProduceHandler(context, directory, redirectedBatches, failedSends, appendersByLoop);
+        new ProduceHandler(
+            context,
+            directory,
+            metadata::findHintedId,
+            redirectedBatches,
+            failedSends,
+            appendersByLoop);
     produceHandler.registerApis(registry);
     producerDrain =
         new ProducerDrain(

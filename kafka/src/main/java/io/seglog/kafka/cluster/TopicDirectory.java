@@ -212,7 +212,8 @@ public final class TopicDirectory {
     return Failures.create(ErrorCode.NOT_LEADER, "the topic was deleted or recreated");
   }
 
-  private boolean isKnownAllowed(TopicSelector topic) {
+  /** Returns whether the client has this view's permission on {@code topic}, without a lookup. */
+  public boolean isKnownAllowed(TopicSelector topic) {
     if (authorizer == null) {
       return true;
     }

@@ -76,6 +76,7 @@ public final class ApiRegistry {
         .setClientLibrary(
             ClientLibrary.identifyLibrary(
                 request.clientSoftwareName(), request.clientSoftwareVersion()));
+    call.getConnection().recordHandshake(call.getHeader());
     call.sendResponse(
         listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
   }

@@ -13,6 +13,8 @@ public enum ClientLibrary {
   /** KafkaJS sends no name, so only its newest Produce version tells it from some other clients. */
   public static final int MAX_KAFKAJS_VERSION = 7;
 
+  static final int KAFKAJS_API_VERSIONS_VERSION = 2;
+
   /** Bindings of librdkafka send their own name, and mention librdkafka in the version. */
   public static ClientLibrary identifyLibrary(String softwareName, String softwareVersion) {
     if (softwareName.equals("apache-kafka-java")) {

@@ -74,6 +74,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
   private ClientLibrary clientLibrary = ClientLibrary.OTHER;
+  private boolean hasKafkaJsHandshake;
   private final Set<ApiKeys> usedApis = EnumSet.noneOf(ApiKeys.class);
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
   private final Environment environment;
@@ -241,6 +242,21 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       // It drops an idle connection only after a reset. A fetch on a closed one costs it 2 s.
       connection.enableResetOnExit();
     }
+  }
+
+  /** Returns whether the connection began like the bootstrap connection of a KafkaJS client. */
+  public boolean hasKafkaJsHandshake() {
+    return hasKafkaJsHandshake;
+  }
+
+  /**
+   * Java 2.0 sends the same ApiVersions version, but it assigns a correlation id to an
+   * application's request before it connects.
+   */
+  void recordHandshake(RequestHeader header) {
+    hasKafkaJsHandshake =
+        header.apiVersion() == ClientLibrary.KAFKAJS_API_VERSIONS_VERSION
+            && header.correlationId() == 0;
   }
 
   /** Returns whether the client has sent a request with {@code key} before the current one. */

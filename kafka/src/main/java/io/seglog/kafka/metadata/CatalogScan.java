@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 
@@ -60,6 +61,7 @@ final class CatalogScan {
   private final TopicDescriber describer;
   private final ListingDetail detail;
   private final boolean hasRouteHints;
+  private final boolean omitsRetriableErrors;
   private final long maxBytes;
   private final EncodedListing listing;
   private final ListedNames previousNames;
@@ -96,6 +98,7 @@ final class CatalogScan {
     listing = new EncodedListing(context.getEnvironment().allocator(), format.version());
     detail = format.detail();
     hasRouteHints = format.hasRouteHints();
+    omitsRetriableErrors = format.omitsRetriableErrors();
   }
 
   /** {@code shards} must not be empty. */
@@ -197,7 +200,7 @@ final class CatalogScan {
     for (TopicSummary topic : page.getTopicsList()) {
       if (!canAddPartitions(topic.getRangeCount())) {
         truncated = true;
-        listing.addTopic(
+        addEntry(
             TopicDescriber.describeError(
                     TopicSelector.ofName(topic.getName()),
                     detail == ListingDetail.NAMES_WITH_FATAL_ERROR
@@ -239,7 +242,7 @@ final class CatalogScan {
         topic.getRoutesCount() == topic.getRangeCount()
             && description.partitions().stream().allMatch(partition -> partition.errorCode() == 0);
     if (complete) {
-      listing.addTopic(description);
+      addEntry(description);
     }
     return complete;
   }
@@ -259,9 +262,9 @@ final class CatalogScan {
         LookupTopic.newBuilder().setName(name).build(),
         result -> {
           if (result.isSuccess()) {
-            listing.addTopic(describeRoutes(result.getValue()));
+            addEntry(describeRoutes(result.getValue()));
           } else if (!result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
-            listing.addTopic(describer.describeResult(TopicSelector.ofName(name), result));
+            addEntry(describer.describeResult(TopicSelector.ofName(name), result));
           }
           done.run();
         });
@@ -274,11 +277,17 @@ final class CatalogScan {
 
   private void addUnavailableShard(Cursor cursor) {
     listing.addUnavailableShardId(cursor.shardId());
-    listing.addTopic(describeUnavailableTopic(formatUnavailableShard(cursor.shardId())));
+    MetadataResponseTopic marker =
+        describeUnavailableTopic(formatUnavailableShard(cursor.shardId()));
+    if (omitsRetriableErrors) {
+      listing.recordOmittedError();
+      marker.setErrorCode(Errors.NONE.code());
+    }
+    addEntry(marker);
     // The shard's topics must not look deleted.
     var remainingNames =
         new TreeSet<>(previousNames.listNamesAfter(cursor.shardId(), cursor.afterName()));
-    remainingNames.forEach(name -> listing.addTopic(describeUnavailableTopic(name)));
+    remainingNames.forEach(name -> addEntry(describeUnavailableTopic(name)));
     List<Member> voters =
         context.broker().shardMap().listShards().stream()
             .filter(shard -> hasRouteHints && shard.getShardId() == cursor.shardId())
@@ -297,7 +306,7 @@ final class CatalogScan {
           names.addNames(cursor.shardId(), List.copyOf(remainingNames));
           for (TopicSummary topic : groupTopics) {
             addErrorEntry(topic, remainingNames);
-            listing.addTopic(TopicDescriber.describeWithoutLeaders(topic));
+            addEntry(TopicDescriber.describeWithoutLeaders(topic));
           }
           completePage();
         };
@@ -320,7 +329,7 @@ final class CatalogScan {
     for (TopicSummary topic : topics) {
       addErrorEntry(topic, listedNames);
       if (topic.getRoutesCount() == topic.getRangeCount()) {
-        listing.addTopic(describeSummary(topic));
+        addEntry(describeSummary(topic));
       }
     }
     return !isOversized();
@@ -329,8 +338,28 @@ final class CatalogScan {
   /** {@code listedNames} are the topics that have an entry with an error. */
   private void addErrorEntry(TopicSummary topic, Set<String> listedNames) {
     if (listedNames.add(topic.getName())) {
-      listing.addTopic(describeUnavailableTopic(topic.getName()));
+      addEntry(describeUnavailableTopic(topic.getName()));
     }
+  }
+
+  /**
+   * A topic whose error is omitted gets no entry. KafkaJS requests a topic that its cache lacks,
+   * but would take an entry without partitions as the answer.
+   */
+  private void addEntry(MetadataResponseTopic topic) {
+    if (omitsRetriableErrors) {
+      if (topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
+        listing.recordOmittedError();
+        return;
+      }
+      for (MetadataResponsePartition partition : topic.partitions()) {
+        if (partition.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
+          listing.recordOmittedError();
+          partition.setErrorCode(Errors.NONE.code());
+        }
+      }
+    }
+    listing.addTopic(topic);
   }
 
   private void completePage() {

@@ -33,6 +33,7 @@ final class EncodedListing {
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Integer> unavailableShardIds = new ArrayList<>();
   private long sizeBytes;
+  private boolean hasOmittedErrors;
 
   EncodedListing(ByteBufAllocator allocator, short version) {
     this.allocator = allocator;
@@ -54,6 +55,14 @@ final class EncodedListing {
 
   void addUnavailableShardId(int shardId) {
     unavailableShardIds.add(shardId);
+  }
+
+  boolean hasOmittedErrors() {
+    return hasOmittedErrors;
+  }
+
+  void recordOmittedError() {
+    hasOmittedErrors = true;
   }
 
   void addTopic(MetadataResponseTopic topic) {

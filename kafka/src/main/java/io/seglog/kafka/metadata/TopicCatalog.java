@@ -28,8 +28,12 @@ public final class TopicCatalog {
     void readListing(Result<EncodedListing> listing, Runnable done);
   }
 
-  /** With {@code hasRouteHints}, each topic of an unavailable shard has a second entry. */
-  record Format(short version, ListingDetail detail, boolean hasRouteHints) {}
+  /**
+   * With {@code hasRouteHints}, each topic of an unavailable shard has a second entry. With {@code
+   * omitsRetriableErrors}, no entry or partition has {@code LEADER_NOT_AVAILABLE}.
+   */
+  record Format(
+      short version, ListingDetail detail, boolean hasRouteHints, boolean omitsRetriableErrors) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TopicCatalog.class);
 
@@ -81,7 +85,8 @@ public final class TopicCatalog {
                     memoryBytes);
                 scan.getListing().releaseChunks();
                 runScan(
-                    new Format(format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR, false),
+                    new Format(
+                        format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR, false, false),
                     readers);
               } else {
                 reportToNextReader(readers.iterator(), scan, evaluateScan(scan));

@@ -2,24 +2,33 @@ package io.seglog.simulation.guarantees;
 
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -126,13 +135,7 @@ class StaleRouteHintTest {
     var probe = new KafkaTopicProbe(fixture, TOPIC);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     probe.connectTo(replicas.getFirst(), "unnamed").callApi(createRequest(TOPIC), 5);
-    // The replicas stay connected, but no voter reaches another that is not a replica.
-    for (SimulatedBroker voter : voters) {
-      voters.stream()
-          .filter(other -> !other.equals(voter) && !replicas.containsAll(List.of(voter, other)))
-          .forEach(other -> fixture.blockLink(voter, other));
-    }
-    fixture.runSeconds(5);
+    partitionVoters(replicas);
     SimulatedKafkaClient client = probe.connectTo(replicas.getFirst(), "unnamed");
     assertUnavailable(listEntries(client, createRequest(TOPIC), 5).getFirst());
 
@@ -142,17 +145,134 @@ class StaleRouteHintTest {
         .isEqualTo(Errors.NONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void appendsKafkaJsBatchesInOrderAtLeaderWithoutCachedId(boolean isIdempotent) {
+    fixture.appendRecords(1);
+    var probe = new KafkaTopicProbe(fixture, TOPIC);
+    SimulatedBroker leader = probe.findLeader();
+    partitionVoters(fixture.listActiveReplicas());
+    SimulatedKafkaClient client = openConnection(leader);
+
+    // The batches arrive before, during and after the first lookup and the query for the hint.
+    for (int index = 0; index < 50; index++) {
+      MemoryRecords batch =
+          KafkaTopicProbe.createKafkaJsBatch(
+              isIdempotent ? 1 : -1,
+              isIdempotent ? index : 0,
+              new SimpleRecord(1, new byte[] {(byte) index}));
+      client.sendRequest(probe.createRequest(-1, batch), 7);
+      fixture.simulator.runFor(Duration.ofMillis(50));
+    }
+
+    for (long offset = 1; offset <= 50; offset++) {
+      assertThat(KafkaTopicProbe.awaitResult(client).baseOffset()).isEqualTo(offset);
+    }
+    assertUnavailable(listEntries(client, createRequest(TOPIC), 6).getFirst());
+  }
+
+  /** The only remaining voter has missed the deletion. */
+  @Test
+  void acknowledgesNoKafkaJsBatchForDeletedIdOfRouteHint() {
+    fixture.appendRecords(1);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    var probe = new KafkaTopicProbe(fixture, TOPIC);
+    SimulatedBroker leader = probe.findLeader();
+    SimulatedBroker lagging =
+        voters.stream()
+            .filter(voter ->
+                !replicas.contains(voter) && voter.getId() != fixture.getShard(0).getLeaderId())
+            .findFirst()
+            .orElseThrow();
+    List<SimulatedBroker> others = voters.stream().filter(voter -> !voter.equals(lagging)).toList();
+    others.forEach(voter -> fixture.blockLink(voter, lagging));
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    stopVoters(others);
+    SimulatedKafkaClient client = openConnection(others.contains(leader) ? lagging : leader);
+    assertThat(listEntries(client, createRequest(TOPIC), 6)).hasSize(2);
+
+    client.sendRequest(
+        probe.createRequest(
+            -1, KafkaTopicProbe.createKafkaJsBatch(-1, 0, new SimpleRecord(1, new byte[1]))),
+        7);
+
+    assertThat(Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode()))
+        .isEqualTo(Errors.BROKER_NOT_AVAILABLE);
+  }
+
   /** Idempotent KafkaJS lists all topics when it connects, and fails if an entry has an error. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void givesKafkaJsProducerListingWithoutError() {
+    listAllTopics(connectKafkaJsClient(voters.getFirst()));
     stopShard();
-    SimulatedKafkaClient client =
-        new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "unnamed");
 
-    var response = (MetadataResponseData) client.callApi(createRequest().setTopics(null), 6);
+    MetadataResponseData response = listAllTopics(connectKafkaJsClient(voters.getFirst()));
 
-    assertAll(() -> assertThat(response.topics()).allMatch(topic -> topic.errorCode() == 0));
+    assertThat(response.topics())
+        .extracting(MetadataResponseTopic::name, MetadataResponseTopic::errorCode)
+        .containsExactly(tuple("<unavailable-shard-0>", Errors.NONE.code()));
+    assertThat(response.controllerId()).isEqualTo(voters.getFirst().getId());
+    // A connection error makes KafkaJS retry the listing that its caller has requested.
+    assertThat(response.brokers()).hasSize(fixture.cluster.getBrokers().size());
+  }
+
+  /** A caller gets the second listing, which is requested on this connection or on a new one. */
+  @Test
+  void reportsErrorInListingThatKafkaJsGivesToItsCaller() {
+    stopShard();
+    SimulatedKafkaClient client = connectKafkaJsClient(voters.getFirst());
+    listAllTopics(client);
+
+    for (SimulatedKafkaClient caller : List.of(client, openConnection(voters.getFirst()))) {
+      assertThat(listAllTopics(caller).topics())
+          .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
+    }
+  }
+
+  /** kafka-go sends ApiVersions 0. Java 2.0 gives correlation id 0 to its application's request. */
+  @Test
+  void reportsErrorInFirstListingOfOtherLibraries() {
+    stopShard();
+    SimulatedKafkaClient goClient = openConnection(voters.getFirst());
+    goClient.callApi(new ApiVersionsRequestData(), 0);
+    SimulatedKafkaClient javaClient = connectKafkaJsClient(voters.getFirst());
+    javaClient.callApi(new ApiVersionsRequestData(), 2);
+
+    for (SimulatedKafkaClient client : List.of(goClient, javaClient)) {
+      assertThat(listAllTopics(client).topics())
+          .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
+    }
+  }
+
+  /** A later request may follow a failed send, whose retry would omit records. */
+  @Test
+  void givesRoutesWithoutErrorOnlyToFirstRequestOfKafkaJsProducer() {
+    SimulatedBroker leader = new KafkaTopicProbe(fixture, TOPIC).findLeader();
+    stopVoters(voters.stream().filter(voter -> !voter.equals(leader)).limit(3).toList());
+    SimulatedKafkaClient client = connectKafkaJsClient(leader);
+
+    assertThat(listEntries(client, createRequest(TOPIC), 6))
+        .satisfiesExactly(entry -> assertRouteWithoutError(entry, leader.getId()));
+    assertUnavailable(listEntries(client, createRequest(TOPIC), 6).getFirst());
+    assertUnavailable(listEntries(openConnection(leader), createRequest(TOPIC), 6).getFirst());
+    MetadataRequestData lookup = createRequest(TOPIC).setAllowAutoTopicCreation(false);
+    assertUnavailable(listEntries(connectKafkaJsClient(leader), lookup, 6).getFirst());
+  }
+
+  /** A consumer sends the same first request, and would keep the leader id -1 after the outage. */
+  @Test
+  void givesPartitionWithoutLeaderOnlyToIdempotentKafkaJsProducer() {
+    SimulatedBroker leader = new KafkaTopicProbe(fixture, TOPIC).findLeader();
+    List<SimulatedBroker> others = voters.stream().filter(voter -> !voter.equals(leader)).toList();
+    stopVoters(Stream.concat(Stream.of(leader), others.stream().skip(1).limit(3)).toList());
+    SimulatedKafkaClient producer = openConnection(others.getFirst());
+    producer.callApi(
+        new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1), 1);
+
+    assertThat(listEntries(producer, createRequest(TOPIC).setAllowAutoTopicCreation(false), 6))
+        .satisfiesExactly(entry -> assertRouteWithoutError(entry, -1));
+    assertUnavailable(
+        listEntries(connectKafkaJsClient(others.getFirst()), createRequest(TOPIC), 6).getFirst());
   }
 
   /** Its DescribeTopics rejects a response that repeats a topic. */
@@ -202,8 +322,43 @@ class StaleRouteHintTest {
     return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
   }
 
+  private SimulatedKafkaClient openConnection(SimulatedBroker broker) {
+    return new SimulatedKafkaClient(fixture.cluster, fixture.client.getEnvironment(), broker);
+  }
+
+  private SimulatedKafkaClient connectKafkaJsClient(SimulatedBroker broker) {
+    SimulatedKafkaClient client = openConnection(broker);
+    client.callApi(new ApiVersionsRequestData(), 2);
+    return client;
+  }
+
+  private static MetadataResponseData listAllTopics(SimulatedKafkaClient client) {
+    return (MetadataResponseData) client.callApi(createRequest().setTopics(null), 6);
+  }
+
+  private static void assertRouteWithoutError(MetadataResponseTopic entry, int leaderId) {
+    assertThat(entry.errorCode()).isZero();
+    assertThat(entry.partitions())
+        .extracting(MetadataResponsePartition::leaderId, MetadataResponsePartition::errorCode)
+        .containsExactly(tuple(leaderId, Errors.NONE.code()));
+  }
+
+  private void partitionVoters(List<SimulatedBroker> replicas) {
+    // The replicas stay connected, but no voter reaches another that is not a replica.
+    for (SimulatedBroker voter : voters) {
+      voters.stream()
+          .filter(other -> !other.equals(voter) && !replicas.containsAll(List.of(voter, other)))
+          .forEach(other -> fixture.blockLink(voter, other));
+    }
+    fixture.runSeconds(5);
+  }
+
   private void stopShard() {
-    voters.subList(1, 4).forEach(voter -> voter.getMachine().cutPower());
+    stopVoters(voters.subList(1, 4));
+  }
+
+  private void stopVoters(List<SimulatedBroker> brokers) {
+    brokers.forEach(broker -> broker.getMachine().cutPower());
     fixture.runSeconds(10);
   }
 
