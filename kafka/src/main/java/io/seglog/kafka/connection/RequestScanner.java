@@ -38,6 +38,12 @@ final class RequestScanner {
 
   private static final long MAX_STEP_COUNT = 1L << 29;
 
+  /**
+   * Each probe of a presized table compares two names. At one step per probe, 20,000 equal names
+   * would be accepted, and would block a loop for seconds.
+   */
+  private static final int STEPS_PER_NAME_PROBE = 32;
+
   /** Shorter arrays are cheap even if all their keys are equal. */
   private static final int MIN_CHECKED_ENTRY_COUNT = 24;
 
@@ -47,16 +53,19 @@ final class RequestScanner {
   private static final Map<String, List<String>> PAYLOAD_KEYS =
       Map.of("owned_partitions", List.of("topic"), "assigned_partitions", List.of("topic"));
 
-  /** The array whose tables the broker presizes, in the request and in the response. */
   private final String presizedArrayName;
-
+  private final int stepsPerPresizedProbe;
   private final long maxStepCount;
   private final long maxHeapBytes;
   private long stepCount;
   private long heapBytes;
 
   private RequestScanner(ApiKeys key, int sizeBytes, long maxHeapBytes) {
-    presizedArrayName = key == ApiKeys.CREATE_TOPICS ? "topics" : "partitions";
+    presizedArrayName = getPresizedArrayName(key);
+    stepsPerPresizedProbe =
+        key == ApiKeys.CREATE_TOPICS || presizedArrayName.equals("partitions")
+            ? 1
+            : STEPS_PER_NAME_PROBE;
     maxStepCount = Math.min(BASE_STEP_COUNT + MAX_STEPS_PER_BYTE * sizeBytes, MAX_STEP_COUNT);
     this.maxHeapBytes = maxHeapBytes;
   }
@@ -109,6 +118,18 @@ final class RequestScanner {
           Map.of("resources", resourceKey, "configs", List.of("name", "config_operation"));
       case DELETE_GROUPS -> Map.of("groups_names", List.of());
       default -> Map.of();
+    };
+  }
+
+  /**
+   * Returns the array whose tables the broker presizes, in the request and in the response. The
+   * topics of other APIs are not presized, because Kafka's error responses for them grow a table.
+   */
+  private static String getPresizedArrayName(ApiKeys key) {
+    return switch (key) {
+      case CREATE_TOPICS, CREATE_PARTITIONS, DESCRIBE_LOG_DIRS -> "topics";
+      case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> "resources";
+      default -> "partitions";
     };
   }
 
@@ -207,7 +228,9 @@ final class RequestScanner {
   private void countSteps(String arrayName, int[] hashes, int declaredCount) {
     stepCount +=
         arrayName.equals(presizedArrayName)
-            ? KeyedArrayCost.countPresizedSteps(hashes, maxStepCount - stepCount)
+            ? stepsPerPresizedProbe
+                * KeyedArrayCost.countPresizedSteps(
+                    hashes, (maxStepCount - stepCount) / stepsPerPresizedProbe)
             : KeyedArrayCost.countSteps(hashes, declaredCount, maxStepCount - stepCount);
     if (stepCount > maxStepCount) {
       throw new MalformedDataException(
