@@ -15,6 +15,10 @@ routes without any error.
 
 **Failed attempts:** Routes with `LEADER_NOT_AVAILABLE` on a partition whose leader was down: KafkaJS discards that response too.
 
+For `allowAutoTopicCreation: false`, no Metadata response is right. The leader refreshes through a random connected broker, and a restarted consumer through a new
+connection. There, its request is the connection's first, has no ApiVersions before it, and equals the one whose response `admin.fetchTopicMetadata` returns to its caller.
+The consumer needs a response without an error, which would give that caller possibly outdated routes, or no partitions, as a current answer.
+
 **Cost:** Such a client can get the outdated routes of [K8](k08-topics-in-shard-outage.md). A KafkaJS consumer with `allowAutoTopicCreation: false` sends the
 same request as its admin client, gets the error, and still stops until the outage ends.
 

@@ -275,6 +275,19 @@ class StaleRouteHintTest {
         listEntries(connectKafkaJsClient(others.getFirst()), createRequest(TOPIC), 6).getFirst());
   }
 
+  /** Without idempotence, its first request equals that of an admin client's lookup. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void givesRoutesToKafkaJsProducerThatForbidsCreation() {
+    stopShard();
+
+    MetadataRequestData request = createRequest(TOPIC).setAllowAutoTopicCreation(false);
+    List<MetadataResponseTopic> entries =
+        listEntries(connectKafkaJsClient(voters.getFirst()), request, 6);
+
+    assertAll(() -> assertThat(entries).allMatch(entry -> entry.errorCode() == 0));
+  }
+
   /** Its DescribeTopics rejects a response that repeats a topic. */
   @Test
   void givesOnlyErrorToLibrdkafkaAdminClient() {
