@@ -27,7 +27,7 @@ partition has a leader. A leader without a cached id takes that of a route hint 
 
 **Cost:** These producers can use an old partition count, as others do ([K8](k08-topics-in-shard-outage.md)). Their sends fail from the next refresh, at most 5 minutes later,
 until the outage ends. A new client's listing or pattern can fail with a connection error instead of `LEADER_NOT_AVAILABLE`, or with a `TypeError` if it reaches all brokers
-and none reaches the shard.
+and none reaches the shard. Its retries can take over 40 s instead of about 25 s.
 
 **Test:** In `StaleRouteHintTest`, `givesKafkaJsProducerListingWithoutError`, `givesRoutesWithoutErrorOnlyToFirstRequestOfKafkaJsProducer`,
 `givesPartitionWithoutLeaderOnlyToIdempotentKafkaJsProducer` and `appendsKafkaJsBatchesInOrderAtLeaderWithoutCachedId` fail without the fix.
