@@ -129,7 +129,7 @@ record OffsetCommitHandler(
                     .setPartitionIndex(partition.partitionIndex())
                     .setErrorCode(
                         (hasValidMetadata(partition)
-                                ? getCommitError(topicOutcome, partition.partitionIndex())
+                                ? getCommitError(request, topicOutcome, partition.partitionIndex())
                                 : Errors.OFFSET_METADATA_TOO_LARGE)
                             .code()));
       }
@@ -165,12 +165,19 @@ record OffsetCommitHandler(
 
   /**
    * {@code UNKNOWN_MEMBER_ID} is Kafka's error for a commit from outside an active group. aiokafka
-   * sends one after it has lost its member id, and joins again only after that error.
+   * sends one after it has lost its member id, and joins again only after that error. So does a
+   * fenced KIP-848 member of Java, which keeps its member id but sends no epoch.
    */
-  private Errors getCommitError(TopicOffsets outcome, int partitionIndex) {
+  private Errors getCommitError(
+      OffsetCommitRequestData request, TopicOffsets outcome, int partitionIndex) {
     ErrorCode code = outcome.getFailure().getCode();
+    boolean mayBeAwaitedMember =
+        !library.handlesAllRetries()
+            || (library == ClientLibrary.JAVA
+                && request.generationIdOrMemberEpoch() < 0
+                && !request.memberId().isEmpty());
     return code == ErrorCode.GROUP_NOT_EMPTY
-            || (code == ErrorCode.COORDINATOR_LOADING && !library.handlesAllRetries())
+            || (code == ErrorCode.COORDINATOR_LOADING && mayBeAwaitedMember)
         ? Errors.UNKNOWN_MEMBER_ID
         : getError(outcome, partitionIndex);
   }

@@ -19,6 +19,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Resets, deletions and other changes that come from outside a group. */
 class ExternalCommitTest {
@@ -132,17 +134,42 @@ class ExternalCommitTest {
   /** aiokafka commits without a member id before it joins again, and retries a retryable error. */
   @Test
   void refusesCommitOfFormerMemberWithErrorThatMakesItJoin() {
+    loseMemberAndCoordinator();
+
+    assertThat(commitOnNewConnection("aiokafka", 6)).containsExactly(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  /** A fenced KIP-848 member of Java cannot join again until its {@code commitSync} returns. */
+  @Test
+  void refusesCommitOfFencedJavaMemberWhileMembersAreAwaited() {
+    loseMemberAndCoordinator();
+
+    assertThat(commitAsFencedMember(6)).containsExactly(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(commitOnNewConnection(SimulatedKafkaClient.JAVA, 6))
+        .containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(5L);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionFailedError.class)
+  void refusesCommitOfFencedJavaMemberOfEmptyGroup() {
+    assertThat(commitAsFencedMember(6)).containsExactly(Errors.UNKNOWN_MEMBER_ID);
+  }
+
+  private void loseMemberAndCoordinator() {
     TestMember member = cluster.addMember(TOPIC);
     member.awaitRangeCount(1);
     member.commitOffset(5);
     member.machine.killProcess();
     pauseCoordinator();
+  }
 
-    assertThat(commitOnNewConnection("aiokafka", 6)).containsExactly(Errors.UNKNOWN_MEMBER_ID);
+  private List<Errors> commitAsFencedMember(long offset) {
+    return GroupCluster.listErrors(
+        cluster.connectKafkaClient().callApi(createCommit(offset).setMemberId("fenced"), 9));
   }
 
   private List<Errors> commitOnNewConnection(String softwareName, long offset) {
-
     return GroupCluster.listErrors(
         cluster.connectKafkaClient(softwareName).callApi(createCommit(offset), 8));
   }
