@@ -1,6 +1,6 @@
 # K26: a new broker of a large cluster has no appends after 30 s
 
-**Status:** open.
+**Status:** open; not reproduced.
 
 **Found by:** the project's own journal and test runs.
 
@@ -10,7 +10,9 @@
 
 **Fix:** None yet.
 
-**Failed attempts:** None; not attempted yet.
+**Failed attempts:** A simulation added 50 brokers to 940, which had 9,400 topics of 12 ranges, 235 producers and 14,100 records/s with a frequency inversely proportional to the topic's rank.
+Every new broker stored records within 15 s. From 25 to 30 s, the least loaded one wrote 0.22 of the mean with 36100652, and 0.26 with 6dd1e1fb; about 20 of the 50 were below half of it.
+The hottest topics raise that mean above the median at which balancing aims. The real run also had lost a host, and had ten times the ranges and too little CPU time.
 
 **Cost:** None.
 
