@@ -25,7 +25,7 @@ Rejected on paper: raising the vote floor to the log's end. A damaged former lea
 - Every copy of an entry is damaged. No election is safe then.
 - No summary follows the damage: 0.2 wrote the journal, the trailer is damaged too, or consecutive blocks near the end are damaged on a broker with over 32 shards. The voter cannot prove its term and vote then.
 
-**Second fix:** A replay keeps the entries after the damage as fragments. Without a leader, `LogFetcher` copies the gap from a more up-to-date log, and attaches a fragment at a shared position, which proves equal prefixes.
+**Second fix:** A replay keeps the entries after the damage as fragments. Without a leader, `LogFetcher` copies the gap from [a log that reaches a fragment](raft-fetch-replaces-only-intact-entry.md), and attaches a fragment at a shared position, which proves equal prefixes.
 Cumulative summaries in each block and after the end marker cover consecutive blocks and the last one. The marker's checksum replaces a damaged header's salt.
 Rejected on paper: a second journal file, which doubles the writes and shares the disk's faults.
 

@@ -3,8 +3,10 @@ package io.seglog.raft;
 import io.seglog.protocol.message.raft.AppendEntriesRequest;
 import io.seglog.protocol.message.raft.LogFetchRequest;
 import io.seglog.protocol.message.raft.LogFetchResponse;
+import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftMessage;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the requests of another member's {@link LogFetcher}. */
@@ -27,20 +29,25 @@ final class LogFetchResponder {
   }
 
   void handleRequest(MemberId sender, LogFetchRequest request) {
-    if (!LogPositions.isBefore(request.getLastPosition(), log.getLastPosition())) {
+    LogPosition target = findTarget(request.getTargetPositionsList());
+    if (target == null) {
       return;
     }
-    long afterIndex = Math.min(request.getProgress().getHintIndex(), log.getLastIndex());
+    long afterIndex = Math.min(request.getProgress().getHintIndex(), target.getIndex());
     if (afterIndex >= log.getBaseIndex()) {
-      long endIndex = log.findBatchEndIndex(afterIndex, local.options.maxAppendBytes());
+      long endIndex =
+          Math.min(
+              log.findBatchEndIndex(afterIndex, local.options.maxAppendBytes()), target.getIndex());
       sendResponse(
           sender,
+          target,
           AppendEntriesRequest.newBuilder()
               .setPreviousPosition(log.getPosition(afterIndex))
               .addAllEntries(log.listEntries(afterIndex, endIndex)));
     } else if (snapshot != null && snapshot.getLastIndex() >= log.getBaseIndex()) {
       sendResponse(
           sender,
+          target,
           AppendEntriesRequest.newBuilder()
               .setPreviousPosition(snapshot.lastPosition())
               .setSnapshotChunk(snapshot.createNextChunk(request.getProgress())));
@@ -53,13 +60,24 @@ final class LogFetchResponder {
     }
   }
 
-  private void sendResponse(MemberId receiver, AppendEntriesRequest.Builder contents) {
+  /** Returns the latest target in the log, or else one whose index is compacted. */
+  private @Nullable LogPosition findTarget(List<LogPosition> targets) {
+    return targets.stream()
+        .filter(log::containsPosition)
+        .max(LogPositions.ORDER)
+        .or(() ->
+            targets.stream()
+                .filter(target -> target.getIndex() < log.getBaseIndex())
+                .max(LogPositions.ORDER))
+        .orElse(null);
+  }
+
+  private void sendResponse(
+      MemberId receiver, LogPosition target, AppendEntriesRequest.Builder contents) {
     local.sendMessage(
         receiver,
         RaftMessage.newBuilder()
             .setFetchResponse(
-                LogFetchResponse.newBuilder()
-                    .setLastPosition(log.getLastPosition())
-                    .setContents(contents)));
+                LogFetchResponse.newBuilder().setTargetPosition(target).setContents(contents)));
   }
 }

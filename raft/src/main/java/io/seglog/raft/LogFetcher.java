@@ -7,6 +7,7 @@ import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RaftRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Closes the gaps between a damaged log and its fragments while there is no leader to do so.
  *
- * <p>The log stays a prefix of some leader's log, and only a more up-to-date one replaces entries,
- * which therefore were not committed with this member's help. No fetched entry is acknowledged.
+ * <p>The log stays a prefix of some leader's log. It takes only committed snapshots, and entries
+ * that lead to a fragment which is more up to date than the log. The entries that they replace were
+ * therefore not committed with this member's help. A source's last position proves nothing, because
+ * the log's own end is hidden by the damage: a stale branch can have a higher term than committed
+ * entries before the gap. No fetched entry is acknowledged.
  */
 final class LogFetcher {
   private static final int SOURCE_TIMEOUT_TICKS = RaftTimeouts.ELECTION_TICKS;
@@ -29,6 +33,9 @@ final class LogFetcher {
   private int silentTicks;
   private long hintIndex;
 
+  /** Whether a source is sending entries, which attaching another fragment could discard. */
+  private boolean transferring;
+
   LogFetcher(LocalMember local) {
     this.local = local;
     log = local.log;
@@ -40,9 +47,11 @@ final class LogFetcher {
     if (local.storage.getFragments().stream().noneMatch(this::isAheadOfLog)) {
       return;
     }
-    attachFragments();
     if (++silentTicks >= SOURCE_TIMEOUT_TICKS) {
       selectNextSource();
+    }
+    if (!transferring) {
+      attachFragments();
     }
     if (sourceId != null) {
       local.sendMessage(
@@ -50,26 +59,32 @@ final class LogFetcher {
           RaftMessage.newBuilder()
               .setFetchRequest(
                   LogFetchRequest.newBuilder()
-                      .setLastPosition(log.getLastPosition())
+                      .addAllTargetPositions(listTargetPositions())
                       .setProgress(receiver.describeProgress(hintIndex))));
     }
   }
 
   /** Each response stands alone, because the source's log can change between two of them. */
   void handleResponse(MemberId sender, LogFetchResponse response) {
+    LogPosition target = response.getTargetPosition();
+    AppendEntriesRequest contents = response.getContents();
+    LogPosition previous = contents.getPreviousPosition();
     if (!Objects.equals(sender, sourceId)
-        || !LogPositions.isBefore(log.getLastPosition(), response.getLastPosition())) {
+        || !listTargetPositions().contains(target)
+        || (previous.getIndex() >= target.getIndex() && receiver.matchesLog(previous))) {
       return;
     }
     silentTicks = 0;
-    AppendEntriesRequest contents = response.getContents();
-    LogPosition previous = contents.getPreviousPosition();
+    transferring = true;
     if (contents.hasSnapshotChunk() && !receiver.matchesLog(previous)) {
       receiver.receiveChunk(contents.getSnapshotChunk());
     }
     if (receiver.matchesLog(previous)) {
       hintIndex = receiver.appendEntries(previous.getIndex(), contents.getEntriesList());
-      attachFragments();
+      if (hintIndex >= target.getIndex()) {
+        transferring = false;
+        attachFragments();
+      }
     } else if (!contents.hasSnapshotChunk()) {
       hintIndex = receiver.findHintIndex(previous.getIndex());
     }
@@ -88,19 +103,36 @@ final class LogFetcher {
     // The snapshots of two members can differ in their chunks.
     receiver = new LogReceiver(local);
     silentTicks = 0;
+    transferring = false;
     hintIndex = log.getLastIndex();
   }
 
+  /** Includes each fragment's first entry, because the term of its base position may be a guess. */
+  private List<LogPosition> listTargetPositions() {
+    return local.storage.getFragments().stream()
+        .filter(this::isAheadOfLog)
+        .flatMap(fragment -> Stream.of(fragment.getBasePosition(), getPositionAfter(fragment, 1)))
+        .filter(position -> position.getIndex() > local.getCommitIndex())
+        .toList();
+  }
+
+  /** Prefers the latest fragment, whose shared position a stale one could remove from the log. */
   private void attachFragments() {
-    for (RaftRecord fragment : local.storage.getFragments()) {
-      if (isAheadOfLog(fragment)) {
-        attachFragment(fragment);
-      }
+    List<RaftRecord> fragments =
+        local.storage.getFragments().stream()
+            .sorted(Comparator.comparing(LogFetcher::getEndPosition, LogPositions.ORDER.reversed()))
+            .toList();
+    int fragmentIndex = 0;
+    while (fragmentIndex < fragments.size() && isAheadOfLog(fragments.get(fragmentIndex))) {
+      fragmentIndex = attachFragment(fragments.get(fragmentIndex)) ? 0 : fragmentIndex + 1;
     }
   }
 
-  /** Continues the log from the last position that it shares with {@code fragment}, if any. */
-  private void attachFragment(RaftRecord fragment) {
+  /**
+   * Continues the log from the last position that it shares with {@code fragment}. Returns false if
+   * there is none.
+   */
+  private boolean attachFragment(RaftRecord fragment) {
     long baseIndex = fragment.getBasePosition().getIndex();
     long minIndex = Math.max(baseIndex, local.getCommitIndex());
     for (long index = Math.min(log.getLastIndex(), baseIndex + fragment.getEntriesCount() - 1);
@@ -111,14 +143,18 @@ final class LogFetcher {
         local.storage.truncateAfter(index);
         fragment.getEntriesList().stream().skip(sharedCount).forEach(log::appendEntry);
         hintIndex = log.getLastIndex();
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   private boolean isAheadOfLog(RaftRecord fragment) {
-    return LogPositions.isBefore(
-        log.getLastPosition(), getPositionAfter(fragment, fragment.getEntriesCount()));
+    return LogPositions.isBefore(log.getLastPosition(), getEndPosition(fragment));
+  }
+
+  private static LogPosition getEndPosition(RaftRecord fragment) {
+    return getPositionAfter(fragment, fragment.getEntriesCount());
   }
 
   private static LogPosition getPositionAfter(RaftRecord fragment, int entryCount) {

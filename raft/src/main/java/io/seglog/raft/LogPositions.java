@@ -1,11 +1,16 @@
 package io.seglog.raft;
 
 import io.seglog.protocol.message.raft.LogPosition;
+import java.util.Comparator;
 
 /** Creates and compares {@link LogPosition} values. */
 public final class LogPositions {
   /** The end of the empty log. */
   public static final LogPosition ZERO = LogPosition.getDefaultInstance();
+
+  /** Orders the ends of logs from the least to the most up to date. */
+  static final Comparator<LogPosition> ORDER =
+      Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
 
   private LogPositions() {}
 

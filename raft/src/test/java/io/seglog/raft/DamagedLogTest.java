@@ -2,6 +2,8 @@ package io.seglog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.raft.RaftRecord;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -118,6 +120,80 @@ class DamagedLogTest {
         .forEach(member -> member.restartOn(member.disk.withSnapshot(RaftSnapshot.EMPTY)));
 
     group.assertConvergence("ABC");
+  }
+
+  @Test
+  void keepsOnlyIntactCopyInsteadOfFetchingStaleBranchOfHigherTerm() {
+    long index = commitEntryOverStaleBranch();
+    damageEntry('A', index + 1);
+    damageEntry('B', index);
+
+    group.assertNoLeaderIsElected("AC");
+
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void fetchesMissingEntryAfterContactWithStaleBranchOfHigherTerm() {
+    long index = commitEntryOverStaleBranch();
+    damageEntry('A', index + 1);
+    damageEntry('B', index);
+
+    group.assertNoLeaderIsElected("BC");
+
+    group.assertConvergence("ABC");
+  }
+
+  /** The damaged record of C is the one that replaced its entry of term 3. */
+  @Test
+  void replacesOwnStaleBranchWithLogThatEndsInLowerTerm() {
+    long index = commitEntryOverStaleBranch();
+    group.sendHeartbeats('A', "AC");
+    group.commitCommands('A', "AC", 2);
+    damageEntry('A', index + 1);
+    damageEntry('B', index);
+    damageEntry('C', index);
+
+    group.assertNoLeaderIsElected("AC");
+
+    group.assertConvergence("ABC");
+  }
+
+  /**
+   * Makes A and B commit an entry of term 2 in term 4, while C has an entry of term 3 at its index.
+   * Returns that index. The entry fills a request, and B stores the next one in another record.
+   */
+  private long commitEntryOverStaleBranch() {
+    long index = group.getMember('A').proposeCommand("x".repeat(400));
+    group.exchangeMessages("A");
+    assertThat(group.runElection('C', "BC")).isTrue();
+    assertThat(group.runElection('A', "AB")).isFalse();
+    assertThat(group.runElection('A', "AB")).isTrue();
+    group.getNode('A').onTick(0);
+    group.exchangeMessages(
+        "AB",
+        message ->
+            message.getAppendRequest().getEntriesList().stream()
+                .noneMatch(entry -> entry.getTerm() == 4));
+    assertThat(group.getNode('B').getLastIndex()).isEqualTo(index);
+    group.runTicks("AB", RaftTimeouts.ELECTION_TICKS);
+    group.commitCommands('A', "AB", 2);
+    return index;
+  }
+
+  /** Damages the last record of member {@code name} that has an entry at {@code index}. */
+  private void damageEntry(char name, long index) {
+    TestMember member = group.getMember(name);
+    int recordIndex =
+        IntStream.range(0, member.disk.records().size())
+            .filter(candidate -> {
+              RaftRecord record = member.disk.records().get(candidate);
+              return record.getFirstIndex() <= index
+                  && index < record.getFirstIndex() + record.getEntriesCount();
+            })
+            .max()
+            .orElseThrow();
+    member.restartOn(member.disk.withSkippedRecord(recordIndex));
   }
 
   /** C has every entry, but A and B cannot prove their terms, votes and last positions. */
