@@ -13,4 +13,4 @@ Simulated brokers still do not start the probe, because the last three failures 
 | `OverloadTest.completesCreationsThatOverflowTheShardQueue` | The router's queue refused 2,005 attempts, and the shard's queue none. | Twenty clients send the 1,000 creations. |
 | `FailingDiskTest.refusesEachAppendToFullClusterWithinSecondsAndNamesCause`, at 1 of 6 seeds | A follower fills first and closes its connection. A recovery could include the batches in flight, so they get `OUTCOME_UNKNOWN`. | None. A definite refusal would have to wait for the seal's commit; that was not built. |
 | `UncleanSealTest.describesAndRepairsTheEmptySegmentOfAnUncleanSealAtOffsetZero` | The three wiped replicas were three of five voters. | None yet. It needs `createWithFewVotingReplicas`. |
-| `QuotaOutageTest.ignoresDeletedTopicOfLaggingFollower` | **Not traced, and probably a bug.** The lagging follower was broker 0, which also measures quotas. Appends below the quota were refused retryably until they expired. Its estimate from before the deletion may survive the partition. | None. |
+| `QuotaOutageTest.ignoresDeletedTopicOfLaggingFollower` | A bug. The lagging follower was broker 0, which also measures quotas. Appends below the quota were refused retryably until they expired. | [Fixed](bugs/quota-cut-off-broker-restores-estimate.md), with a direct test. |

@@ -9,14 +9,16 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The segments that one data loop has recently written and sealed in topics with a storage quota.
+ * The segments that one data loop has recently written and sealed, or recovered, in topics with a
+ * storage quota.
  */
 public final class RecentSeals {
   /** Exceeds the time between two measurements of the quotas. */
   private static final long MAX_AGE_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** {@code quotaPrefix} is the longest one of the segment's topic. */
-  public record Entry(long sealNanos, int shardId, String quotaPrefix, long sizeBytes) {}
+  public record Entry(
+      long sealNanos, int shardId, String quotaPrefix, long sizeBytes, boolean recovered) {}
 
   private final DataLoopContext loop;
   private final Deque<Entry> entries = new ArrayDeque<>();
@@ -25,7 +27,7 @@ public final class RecentSeals {
     this.loop = loop;
   }
 
-  void recordSeal(RangeId rangeId, String topicName, long sizeBytes) {
+  void recordSeal(RangeId rangeId, String topicName, long sizeBytes, boolean recovered) {
     String prefix =
         TopicPrefixes.findLongestPrefix(
             loop.membership().getClusterSettings().quotaBytesByPrefix().navigableKeySet(),
@@ -33,7 +35,9 @@ public final class RecentSeals {
     if (prefix != null && sizeBytes > 0) {
       removeExpiredEntries();
       int shardId = loop.metadata().getShardId(rangeId.getTopicId().getNameHash());
-      entries.add(new Entry(loop.environment().clock().getNanoTime(), shardId, prefix, sizeBytes));
+      entries.add(
+          new Entry(
+              loop.environment().clock().getNanoTime(), shardId, prefix, sizeBytes, recovered));
     }
   }
 

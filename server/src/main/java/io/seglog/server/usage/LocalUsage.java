@@ -136,6 +136,7 @@ final class LocalUsage {
             UsageTables.newBuilder()
                 .setQuotas(sumQuotas(measurement.stored))
                 .putAllRecentSealsByShard(sumSeals(measurement.seals, previousNanos, nowNanos))
+                .setRecoveredQuotas(sumRecoveries(measurement.seals, previousNanos, nowNanos))
                 .setSealingQuotas(sumQuotas(measurement.sealing))
                 .setLeaderlessQuotas(sumQuotas(measurement.leaderless)),
         callback);
@@ -291,7 +292,7 @@ final class LocalUsage {
       List<RecentSeals.Entry> seals, long startNanos, long endNanos) {
     var sumsByShard = new TreeMap<Integer, UsageSums>();
     for (RecentSeals.Entry seal : seals) {
-      if (seal.sealNanos() - startNanos >= 0 && seal.sealNanos() - endNanos < 0) {
+      if (!seal.recovered() && isInInterval(seal, startNanos, endNanos)) {
         sumsByShard
             .computeIfAbsent(seal.shardId(), _ -> new UsageSums())
             .addFigures(seal.quotaPrefix(), seal.sizeBytes(), 0, 0);
@@ -300,6 +301,20 @@ final class LocalUsage {
     var tablesByShard = new TreeMap<Integer, UsageTable>();
     sumsByShard.forEach((shardId, sums) -> tablesByShard.put(shardId, sumQuotas(sums)));
     return tablesByShard;
+  }
+
+  private UsageTable sumRecoveries(List<RecentSeals.Entry> seals, long startNanos, long endNanos) {
+    var sums = new UsageSums();
+    for (RecentSeals.Entry seal : seals) {
+      if (seal.recovered() && isInInterval(seal, startNanos, endNanos)) {
+        sums.addFigures(seal.quotaPrefix(), seal.sizeBytes(), 0, 0);
+      }
+    }
+    return sumQuotas(sums);
+  }
+
+  private static boolean isInInterval(RecentSeals.Entry seal, long startNanos, long endNanos) {
+    return seal.sealNanos() - startNanos >= 0 && seal.sealNanos() - endNanos < 0;
   }
 
   private UsageTable sumQuotas(UsageSums topics) {

@@ -27,6 +27,10 @@ final class QuotaEstimate {
     boolean hasSameSources(Sample other) {
       return coverage.equals(other.coverage) && leaderlessBytes == other.leaderlessBytes;
     }
+
+    long getMeasuredBytes() {
+      return storedBytes + sealingBytes;
+    }
   }
 
   private Sample lastSample;
@@ -34,6 +38,9 @@ final class QuotaEstimate {
 
   /** The estimate minus the weighted measured bytes. Constant while the sources are the same. */
   private long offsetBytes;
+
+  /** The last sample's recovered bytes whose seal it did not show yet. */
+  private long pendingRecoveredBytes;
 
   // One measurement can miss or double a segment that is sealed between two brokers' answers, so
   // these move only as far as the last two measurements agree.
@@ -49,9 +56,15 @@ final class QuotaEstimate {
 
   /**
    * {@code unmeasuredSealBytes} were sealed into the missing shards since the last sample. They
-   * have left the measured bytes, and are still stored.
+   * have left the measured bytes, and are still stored. {@code recoveredBytes} return to the
+   * measured bytes, and have stayed in the estimate since their leader failed.
    */
-  void addSample(Sample sample, long unmeasuredSealBytes) {
+  void addSample(Sample sample, long unmeasuredSealBytes, long recoveredBytes) {
+    if (sample.hasSameSources(lastSample)) {
+      discountRecoveredBytes(sample, recoveredBytes);
+    } else {
+      pendingRecoveredBytes = 0;
+    }
     offsetBytes += sample.coverage().getGrowthFactor() * unmeasuredSealBytes;
     long estimatedBytes = estimateBytes(sample, sample.hasSameSources(lastSample));
     confirmedStoredBytes =
@@ -77,8 +90,17 @@ final class QuotaEstimate {
         || (confirmedEstimatedBytes >= limitBytes) != (lastEstimatedBytes >= limitBytes);
   }
 
+  /** Cancels at most the growth since the last sample, so the estimate does not fall. */
+  private void discountRecoveredBytes(Sample sample, long recoveredBytes) {
+    long availableBytes = pendingRecoveredBytes + recoveredBytes;
+    long discountBytes =
+        Math.clamp(sample.getMeasuredBytes() - lastSample.getMeasuredBytes(), 0, availableBytes);
+    offsetBytes -= sample.coverage().getGrowthFactor() * discountBytes;
+    pendingRecoveredBytes = Math.min(recoveredBytes, availableBytes - discountBytes);
+  }
+
   private long estimateBytes(Sample sample, boolean sameSources) {
-    long measuredBytes = sample.storedBytes() + sample.sealingBytes();
+    long measuredBytes = sample.getMeasuredBytes();
     long weightedBytes = sample.coverage().getGrowthFactor() * measuredBytes;
     if (!sameSources) {
       offsetBytes =

@@ -27,6 +27,9 @@ final class QuotaMonitor {
   /** Exceeds the interval plus the longest measurement. */
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(6);
 
+  /** Exceeds the age of the result in a check that arrives within its timeout. */
+  private static final long MAX_CHECK_AGE_MILLIS = 4000;
+
   /** Spreads the timeouts, so that the first broker's check precedes most of the others. */
   private static final long JITTER_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -41,6 +44,12 @@ final class QuotaMonitor {
 
   /** The estimates of another measuring broker, which may reach what this one does not. */
   private Map<String, Long> peerBytesByPrefix = Map.of();
+
+  /**
+   * The timestamp of the last complete result, or else of the stored estimates from which the
+   * measurements started. Either supersedes older estimates of another measuring broker.
+   */
+  private long minPeerTimestampMillis;
 
   private List<Integer> missingBrokerIds = List.of();
   private long resultStartNanos;
@@ -87,8 +96,13 @@ final class QuotaMonitor {
     }
   }
 
-  boolean wouldEndRefusal(QuotaCheck check) {
-    return refusals.wouldEndRefusal(check);
+  /** Returns whether applying {@code check} would do lasting harm if it was delayed. */
+  boolean needsSenderConfirmation(QuotaCheck check) {
+    return refusals.wouldEndRefusal(check)
+        || (check.hasEstimates()
+            && refusals.getEstimateTimestampMillis() - check.getEstimateTimestampMillis()
+                > MAX_CHECK_AGE_MILLIS
+            && !check.getMissingBrokerIdsList().contains(getBrokerId()));
   }
 
   /** Returns the stored estimates, unless those of {@code check} supersede them. */
@@ -244,11 +258,14 @@ final class QuotaMonitor {
     boolean firstResult = estimatesByPrefix.isEmpty();
     if (firstResult) {
       estimateTimestampMillis = tables.getStoredEstimateTimestampMillis();
+      minPeerTimestampMillis = estimateTimestampMillis;
     }
     boolean unconfirmed = addSamples(tables, coverage);
     firstResultUnconfirmed = firstResult && unconfirmed;
     peerBytesByPrefix =
-        coverage.complete() ? Map.of() : UsageSums.indexStoredBytes(tables.getStoredEstimates());
+        coverage.complete() || tables.getStoredEstimateTimestampMillis() < minPeerTimestampMillis
+            ? Map.of()
+            : UsageSums.indexStoredBytes(tables.getStoredEstimates());
     resultMayBePartitioned = coverage.mayBePartitioned();
     if (resultMayBePartitioned) {
       // A broker that is dead from this side may have newer estimates, which it must keep.
@@ -263,6 +280,9 @@ final class QuotaMonitor {
           Math.max(
               estimateTimestampMillis + 1,
               broker.controlLoop().environment().clock().getEpochMillis());
+    }
+    if (coverage.complete()) {
+      minPeerTimestampMillis = estimateTimestampMillis;
     }
     resultStartNanos = startNanos;
     boolean changed = !listRefusedPrefixes(previous).equals(listRefusedPrefixes(createCheck()));
@@ -279,6 +299,7 @@ final class QuotaMonitor {
     Map<String, Long> leaderless = UsageSums.indexStoredBytes(tables.getLeaderlessQuotas());
     Map<String, Long> previous = UsageSums.indexStoredBytes(tables.getStoredEstimates());
     Map<String, Long> unmeasured = UsageSums.indexStoredBytes(UsageSums.sumUnmeasuredSeals(tables));
+    Map<String, Long> recovered = UsageSums.indexStoredBytes(tables.getRecoveredQuotas());
     boolean unconfirmed = false;
     for (Map.Entry<String, Long> quota : getLimitBytesByPrefix().entrySet()) {
       String prefix = quota.getKey();
@@ -293,7 +314,8 @@ final class QuotaMonitor {
         estimate = new QuotaEstimate(previous.getOrDefault(prefix, 0L), sample);
         estimatesByPrefix.put(prefix, estimate);
       } else {
-        estimate.addSample(sample, unmeasured.getOrDefault(prefix, 0L));
+        estimate.addSample(
+            sample, unmeasured.getOrDefault(prefix, 0L), recovered.getOrDefault(prefix, 0L));
       }
       unconfirmed |= estimate.needsConfirmation(quota.getValue());
     }

@@ -60,6 +60,10 @@ final class QuotaRefusals {
         .build();
   }
 
+  long getEstimateTimestampMillis() {
+    return estimateTimestampMillis;
+  }
+
   boolean hasNewerEstimates(QuotaCheck check) {
     return estimateTimestampMillis > check.getEstimateTimestampMillis();
   }

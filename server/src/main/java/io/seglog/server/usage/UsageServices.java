@@ -93,7 +93,7 @@ public final class UsageServices {
 
   /** A check that waited in a connection throughout a partition has an outdated result. */
   private void handleCollection(RpcCall<CollectUsageRequest, UsageTables> call) {
-    if (quotas.wouldEndRefusal(call.getRequest().getQuotaCheck())) {
+    if (quotas.needsSenderConfirmation(call.getRequest().getQuotaCheck())) {
       SenderCheck.confirmSender(
           call.getChannel(), Result.forwardFailure(call::sendResult, _ -> answerCollection(call)));
     } else {

@@ -79,6 +79,7 @@ final class UsageSums {
         .setPrincipals(sumTables(parts, UsageTables::getPrincipals).rankRows(limit))
         .setQuotas(sumTables(parts, UsageTables::getQuotas).toTable())
         .setSealingQuotas(sumTables(parts, UsageTables::getSealingQuotas).toTable())
+        .setRecoveredQuotas(sumTables(parts, UsageTables::getRecoveredQuotas).toTable())
         .setLeaderlessQuotas(sumTables(parts, UsageTables::getLeaderlessQuotas).toTable())
         .setStoredEstimates(createTable(estimates))
         .setStoredEstimateTimestampMillis(newestMillis)

@@ -90,6 +90,30 @@ class QuotaOutageTest {
         .isLessThanOrEqualTo(QUOTA_RECORD_COUNT + 5 * RECORDS_PER_SECOND);
   }
 
+  /** With some delays, no measurement falls between the leader's suspicion and the recovery. */
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 500, 1000, 1500})
+  void countsRecoveredSegmentOnceInShardOutage(int delayMillis) {
+    List<Integer> deadIds = fixture.getShard(0).getVoterIdsList();
+    String topic =
+        findTopicName("team.live", ids -> keepsQuorum(ids, deadIds, /* restartsVoter= */ true));
+    setQuotas(Map.of("team.", 24));
+    deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
+    fixture.runSeconds(60);
+    fixture.createTopic(topic);
+    sendRecords(topic, 14);
+    SimulatedBroker leader = getBroker(lookUpRoute(topic).getLeaderId());
+    fixture.simulator.runFor(Duration.ofMillis(delayMillis));
+    leader.getMachine().cutPower();
+    fixture.runSeconds(40);
+
+    appendForSeconds(List.of(topic), 1);
+
+    assertThat(fixture.appendFailures).isEmpty();
+    appendForSeconds(List.of(topic), 20);
+    assertThat(fixture.getRecordIds(topic).size()).isLessThanOrEqualTo(24 + 5 * RECORDS_PER_SECOND);
+  }
+
   @Test
   void minorityOfBrokersKeepsRefusingAtTheQuota() {
     String topic = "team.active";
@@ -235,6 +259,39 @@ class QuotaOutageTest {
         .simulator
         .getNetwork()
         .resetConnections(getBroker(followerId).getMachine().getHostName(), 1);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(30);
+
+    fixture.createTopic(liveTopic);
+    appendForSeconds(List.of(liveTopic), 10);
+
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  /**
+   * After the short partition, the check from its start arrives late. After the long one, the
+   * broker that took over measures first.
+   */
+  @ParameterizedTest(name = "isVoterOfDeadShard={0}, extraPartitionSeconds={1}")
+  @CsvSource({"false, 0", "true, 0", "false, 20", "true, 20"})
+  void ignoresOutdatedEstimateOfMeasuringBrokerThatWasCutOff(
+      boolean isVoterOfDeadShard, int extraPartitionSeconds) {
+    SimulatedBroker first = fixture.cluster.getBrokers().getFirst();
+    List<Integer> voterIds =
+        fixture.cluster.getShardMap().listShards().stream()
+            .map(ShardInfo::getVoterIdsList)
+            .filter(ids -> ids.contains(first.getId()) == isVoterOfDeadShard)
+            .findFirst()
+            .orElseThrow();
+    String deletedTopic = findTopicName("team.old", voterIds::equals);
+    String liveTopic = findTopicNameWithQuorum(voterIds);
+    fillQuota(deletedTopic);
+    partitionBrokers(first::equals);
+    deleteTopic(deletedTopic);
+    fixture.runSeconds(extraPartitionSeconds);
+    voterIds.stream()
+        .filter(id -> id != first.getId())
+        .forEach(id -> getBroker(id).getMachine().cutPower());
     fixture.simulator.getNetwork().healPartitions();
     fixture.runSeconds(30);
 
