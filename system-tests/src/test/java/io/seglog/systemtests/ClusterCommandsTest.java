@@ -66,10 +66,7 @@ class ClusterCommandsTest {
   @Test
   void restartsDecommissionedBrokerOnlyWithNewDataDirectory() throws IOException {
     cluster.runCommand("cluster add --brokers 1").requireSuccess();
-    // A broker refuses the command until gossip has told it of the added one.
-    TestCluster.waitUntil(
-        "broker 3 is decommissioned",
-        () -> cluster.runCommand("broker decommission 3").exitStatus() == 0);
+    cluster.runCommand("broker decommission 3").requireSuccess();
 
     cluster.runCommand("cluster restart --broker 3").requireFailure(1, "broker 3 exited");
 

@@ -63,12 +63,19 @@ record BrokerManager(
     boolean isExclusion =
         request.getAction() == ManageBrokerRequest.Action.DECOMMISSION
             || request.getAction() == ManageBrokerRequest.Action.DECLARE_LOST;
+    int brokerId = request.getBrokerId();
+    var check = new UnknownBrokerCheck(membership, caller);
     membership
-        .findRemovedStorage(request.getBrokerId())
+        .findRemovedStorage(brokerId)
         .filter(_ -> isExclusion)
         .ifPresentOrElse(
-            storage -> membership.removeMember(storage, reportCompletion(callback)),
-            () -> callback.accept(caller.createUnknownBrokerResult(request.getBrokerId())));
+            storage ->
+                check.checkIdIsNotReused(
+                    brokerId,
+                    Result.forwardFailure(
+                        callback,
+                        _ -> membership.removeMember(storage, reportCompletion(callback)))),
+            () -> check.reportUnknownBroker(brokerId, callback));
   }
 
   private void manageMember(Command command, Member member) {

@@ -36,6 +36,9 @@ record BrokerStatusService(
           request.getAwaitsProducerBacklog()
               ? Result.forwardFailure(callback, status -> addAwaitedBacklog(status, callback))
               : callback);
+    } else if (caller.membership().findMember(request.getBrokerId()) == null) {
+      new UnknownBrokerCheck(broker.controlLoop().membership(), caller)
+          .reportUnknownBroker(request.getBrokerId(), callback);
     } else {
       caller.callBroker(
           request.getBrokerId(), OperatorMethods.GET_BROKER_STATUS, request, callback);
