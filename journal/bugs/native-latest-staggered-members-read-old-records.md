@@ -25,4 +25,5 @@ It is then omitted, and a later member reads it from its start. Coordinators bef
 
 **Test:** `GroupStartOffsetTest.startsUncommittedRangeAtStartOfLatestGroup` and `readsTopicRecreatedBetweenStartsOfLatestMembers` failed without the fix. The first one's setup was replaced: it
 used an `EARLIEST` member as the idle one, and required the partial commit that is the cause. `storesNoLatestStartForRangeOfEarliestMember` covers such a member.
+The replacement had dropped the case without `autoCommit`, which is restored. `startsUncommittedRangeOfDepartedEarliestMemberAtStartOfLatestGroup` has the former mixed group, and is expected to fail.
 In the reproduction, 0 of 22 groups read an old record, and the eight cases that were run against e9aaafe1 skip nothing.

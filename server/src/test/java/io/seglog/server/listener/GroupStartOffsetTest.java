@@ -2,6 +2,7 @@ package io.seglog.server.listener;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.AssignmentException;
@@ -20,6 +21,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Checks what a native group commits for a range that has no committed offset. */
 class GroupStartOffsetTest extends ClientFixture {
@@ -89,9 +92,10 @@ class GroupStartOffsetTest extends ClientFixture {
     }
   }
 
-  @Test
-  void startsUncommittedRangeAtStartOfLatestGroup() {
-    GroupConsumerConfig config = createConfig(StartPosition.LATEST);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsUncommittedRangeAtStartOfLatestGroup(boolean autoCommit) {
+    GroupConsumerConfig config = createConfig(StartPosition.LATEST).withAutoCommit(autoCommit);
     growTopicAndAppendToEachRange(2);
     // The idle member gets one range, and never polls.
     GroupConsumer previousOwner = startIdleMember(config, 1);
@@ -105,6 +109,30 @@ class GroupStartOffsetTest extends ClientFixture {
     }
     growTopicAndAppendToEachRange(3);
 
+    assertThat(readFirstOffsets(config)).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L));
+  }
+
+  /** A later member cannot tell the other member's uncommitted range from an added one. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void startsUncommittedRangeOfDepartedEarliestMemberAtStartOfLatestGroup() {
+    GroupConsumerConfig config = createConfig(StartPosition.LATEST);
+    GroupConsumerConfig earliestConfig = createConfig(StartPosition.EARLIEST);
+    growTopicAndAppendToEachRange(2);
+    GroupConsumer previousOwner = startIdleMember(earliestConfig, 1);
+    try (GroupConsumer _ = startIdleMember(earliestConfig, 2);
+        GroupConsumer first = startIdleMember(config, 3)) {
+      previousOwner.close();
+      awaitStartCommit(first);
+    }
+    growTopicAndAppendToEachRange(3);
+    Map<Integer, Long> firstOffsetsByIndex = readFirstOffsets(config);
+
+    assertAll(() -> assertThat(firstOffsetsByIndex).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L)));
+  }
+
+  /** Returns the offset of a new member's first record in each of three ranges. */
+  private Map<Integer, Long> readFirstOffsets(GroupConsumerConfig config) {
     var firstOffsetsByIndex = new HashMap<Integer, Long>();
     try (GroupConsumer consumer = client.createGroupConsumer(config)) {
       while (firstOffsetsByIndex.size() < 3) {
@@ -114,7 +142,7 @@ class GroupStartOffsetTest extends ClientFixture {
             record -> firstOffsetsByIndex.putIfAbsent(record.range().index(), record.offset()));
       }
     }
-    assertThat(firstOffsetsByIndex).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L));
+    return firstOffsetsByIndex;
   }
 
   @Test
