@@ -49,7 +49,12 @@ public record ConsumerMembership(HostedGroup group) {
       group.removeDepartedMembers();
       throw e;
     } catch (UnreleasedInstanceIdException e) {
-      throw mayHaveClosedDuringMove(requireNonNull(request.instanceId()))
+      String instanceId = requireNonNull(request.instanceId());
+      if (group.getInstanceIdValidator().mayHaveOutdatedMember(instanceId)) {
+        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+            "the instance id's member may have left on another coordinator");
+      }
+      throw mayHaveClosedDuringMove(instanceId)
           ? Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
               "the instance id's member has sent no heartbeat since the group moved")
           : e;

@@ -4,10 +4,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an outdated group from answering {@code FENCED_INSTANCE_ID}, which is fatal to a client.
- * While this broker was unavailable, a static member may have received a later member id from
- * another coordinator. Only an offset session from before that time can rule this out, and an
- * absent or recreated topic has none.
+ * Keeps an outdated group from answering {@code FENCED_INSTANCE_ID} or {@code
+ * UNRELEASED_INSTANCE_ID}, which are fatal to a client. While this broker was unavailable, a static
+ * member may have received a later member id from another coordinator. Only an offset session from
+ * before that time can rule this out, and an absent or recreated topic has none.
  */
 final class InstanceIdValidator {
   private final HostedGroup group;
@@ -33,6 +33,16 @@ final class InstanceIdValidator {
         || group.getMembers().findMember(memberId).isPresent()) {
       return;
     }
+    if (mayHaveOutdatedMember(instanceId)) {
+      group.discardGroup();
+      throw Errors.UNKNOWN_MEMBER_ID.exception("the member may have joined another coordinator");
+    }
+  }
+
+  /**
+   * Returns whether another coordinator may have removed or replaced {@code instanceId}'s member.
+   */
+  boolean mayHaveOutdatedMember(String instanceId) {
     long nowNanos = group.getNanoTime();
     long exclusiveSinceNanos =
         nowNanos - Math.min(group.getAvailableNanos(), nowNanos - lastOfferNanos);
@@ -43,9 +53,6 @@ final class InstanceIdValidator {
             .flatMap(group.getMembers()::findMember)
             .filter(member -> exclusiveSinceNanos - member.createdAtNanos > 0)
             .isPresent();
-    if (hasEarlierMember && !group.getTopics().wasAnySessionValidAt(exclusiveSinceNanos)) {
-      group.discardGroup();
-      throw Errors.UNKNOWN_MEMBER_ID.exception("the member may have joined another coordinator");
-    }
+    return hasEarlierMember && !group.getTopics().wasAnySessionValidAt(exclusiveSinceNanos);
   }
 }

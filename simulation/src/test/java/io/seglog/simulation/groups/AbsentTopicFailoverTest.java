@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import io.seglog.protocol.message.Empty;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
@@ -74,6 +75,29 @@ class AbsentTopicFailoverTest {
     assertThat(Errors.forCode(response.errorCode())).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
   }
 
+  @Test
+  void admitsKip848InstanceWhosePredecessorLeftDuringPause() {
+    var join =
+        GroupRequests.createJoin()
+            .setInstanceId("instance")
+            .setSubscribedTopicNames(List.of(TOPIC));
+    cluster.connectKafkaClient().callApi(join, 1);
+    var process = cluster.getCoordinator().getMachine().getProcess();
+    process.setPaused(true);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(sendKip848Heartbeat(join)).isEqualTo(Errors.NONE);
+    assertThat(sendKip848Heartbeat(join.duplicate().setMemberEpoch(-2))).isEqualTo(Errors.NONE);
+    process.setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    join.setMemberId("restarted");
+    assertThat(sendKip848Heartbeat(join)).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    cluster.simulator.runFor(Duration.ofSeconds(27));
+    assertThat(sendKip848Heartbeat(join)).isEqualTo(Errors.NONE);
+    assertThat(sendKip848Heartbeat(join.setMemberId("duplicate")))
+        .isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void fencesReplacedInstance(boolean pausesWithTopic) {
@@ -91,6 +115,12 @@ class AbsentTopicFailoverTest {
     replaced.reconnect(JAVA);
 
     assertThat(replaced.sendHeartbeat()).isEqualTo(Errors.FENCED_INSTANCE_ID);
+  }
+
+  private Errors sendKip848Heartbeat(ConsumerGroupHeartbeatRequestData request) {
+    var response =
+        (ConsumerGroupHeartbeatResponseData) cluster.connectKafkaClient().callApi(request, 1);
+    return Errors.forCode(response.errorCode());
   }
 
   private Errors sendHeartbeatAfterPause(int rangeCount) {
