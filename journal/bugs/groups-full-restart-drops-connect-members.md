@@ -10,6 +10,6 @@
 
 **Fix:** The coordinator and its successor write the copy of a group without topics to `groups.hints`, and load it at their start.
 
-**Cost:** A stale file can restore departed members until their sessions time out. They cannot commit.
+**Cost:** A stale file can restore departed members until their sessions time out, unless [a later coordinator reports their departure](groups-stale-hints-mark-recreated-topic.md). They cannot commit.
 
 **Test:** `CoordinatorLossTest.keepsConnectMemberIdIfAllBrokersRestart` failed without the fix. A worker of Connect 4.4.0 without connectors kept its id through a kill and a stop of three brokers.

@@ -28,6 +28,7 @@ record CoordinatorContext(
     MemoryAccount memory,
     CommitOrderCache commitOrders,
     RestartMarkCache restartMarkCache,
+    CopyTombstones copyTombstones,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
     LongAdder fencedGroupCount,
@@ -49,6 +50,7 @@ record CoordinatorContext(
         memory,
         new CommitOrderCache(memory.getLimitBytes() / 16),
         new RestartMarkCache(shards.environment(), locator, rpc, memory.getLimitBytes() / 16),
+        new CopyTombstones(memory.getLimitBytes() / 64),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(

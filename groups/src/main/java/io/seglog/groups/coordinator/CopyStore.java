@@ -10,6 +10,7 @@ import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,9 @@ final class CopyStore {
   private static final int ENTRY_SIZE_BYTES = 1024;
   private static final int HEAP_BYTES_PER_ENCODED_BYTE = 4;
 
-  private record Entry(GroupSnapshot snapshot, MemoryAccount memory, Cancellable expiryTimer) {}
+  /** {@code isPersisted} is set for a copy that an earlier process has written. */
+  private record Entry(
+      GroupSnapshot snapshot, boolean isPersisted, MemoryAccount memory, Cancellable expiryTimer) {}
 
   private final CoordinatorContext context;
   private final Map<String, Entry> entriesByGroup = new LinkedHashMap<>();
@@ -37,7 +40,9 @@ final class CopyStore {
 
   CopyStore(CoordinatorContext context, RpcNode rpc) {
     this.context = context;
-    rpc.registerMethod(STORE_COPY, call -> call.sendResult(storeCopy(call.getRequest())));
+    rpc.registerMethod(
+        STORE_COPY,
+        call -> call.sendResult(storeCopy(call.getRequest(), /* isPersisted= */ false)));
   }
 
   /** A restarted broker has only the topic ids of a copy of which another broker has more. */
@@ -72,8 +77,18 @@ final class CopyStore {
     return copiesByGroup;
   }
 
+  /** Omits a persisted copy whose members have departed. */
   Optional<GroupSnapshot> findCopy(String group) {
-    return Optional.ofNullable(entriesByGroup.get(group)).map(Entry::snapshot);
+    return Optional.ofNullable(entriesByGroup.get(group))
+        .filter(entry ->
+            !(entry.isPersisted()
+                && context.copyTombstones().hasOnlyDepartedMembers(group, entry.snapshot())))
+        .map(Entry::snapshot);
+  }
+
+  boolean hasPersistedCopy(String group) {
+    Entry entry = entriesByGroup.get(group);
+    return entry != null && entry.isPersisted();
   }
 
   Stream<TopicSummary> streamKnownTopics() {
@@ -82,7 +97,9 @@ final class CopyStore {
         .flatMap(topic -> KnownTopics.findSummary(topic).stream());
   }
 
+  /** Returns the result of {@link #findCopy} before the removal. */
   @Nullable GroupSnapshot removeCopy(String group) {
+    GroupSnapshot copy = findCopy(group).orElse(null);
     Entry entry = entriesByGroup.remove(group);
     if (entry == null) {
       return null;
@@ -90,14 +107,22 @@ final class CopyStore {
     entry.memory().close();
     entry.expiryTimer().cancel();
     changeListener.run();
-    return entry.snapshot();
+    return copy;
   }
 
-  Result<Empty> storeCopy(GroupCopy copy) {
+  void storePersistedCopy(GroupCopy copy) {
+    var _ = storeCopy(copy, /* isPersisted= */ true);
+  }
+
+  private Result<Empty> storeCopy(GroupCopy copy, boolean isPersisted) {
     String group = copy.getGroup();
     removeCopy(group);
     if (!copy.hasSnapshot()) {
       return Result.DONE;
+    }
+    if (copy.getSnapshot().getMembersCount() > 0) {
+      // Members whose sessions expired here during a partition may have stayed with the sender.
+      context.copyTombstones().setDepartedMembers(group, List.of());
     }
     long sizeBytes =
         ENTRY_SIZE_BYTES + (long) HEAP_BYTES_PER_ENCODED_BYTE * copy.getSerializedSize();
@@ -109,6 +134,7 @@ final class CopyStore {
         group,
         new Entry(
             copy.getSnapshot(),
+            isPersisted,
             context.memory().openChild(sizeBytes),
             context.getEventLoop().schedule(EXPIRY_NANOS, () -> removeCopy(group))));
     changeListener.run();

@@ -17,8 +17,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Persists what neither a shard nor a member can restore after all its holders have stopped: the
- * restart marks, the ids of the topics that Kafka members read, and the members of groups without
- * topics. No request waits for the file, which may be stale, absent or damaged.
+ * restart marks, the ids of the topics that Kafka members read, the members of groups without
+ * topics, and the {@link CopyTombstones}. No request waits for the file, which may be stale, absent
+ * or damaged.
  */
 final class GroupHintFile {
   private static final Logger LOG = LoggerFactory.getLogger(GroupHintFile.class);
@@ -29,7 +30,7 @@ final class GroupHintFile {
   /** Limits the writes to 1 MB/s. */
   private static final long WRITE_INTERVAL_NANOS_PER_BYTE = 1000;
 
-  /** Unlike a mark, a copy has no tombstone that would show that its group has ended. */
+  /** Unlike a mark, a copy may get no tombstone when its group ends. */
   private static final long MAX_COPY_AGE_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   private final CoordinatorContext context;
@@ -60,13 +61,15 @@ final class GroupHintFile {
     try {
       var hints = GroupHints.parseFrom(file.readPayload().orElse(new byte[0]));
       hints.getRestartMarksList().forEach(context.restartMarkCache()::mergeReplica);
+      hints.getCopyTombstonesList().forEach(context.copyTombstones()::mergeTombstone);
       if (getEpochMillis() - hints.getSavedAtMillis() <= MAX_COPY_AGE_MILLIS) {
-        hints.getCopiesList().forEach(table.getCopies()::storeCopy);
+        hints.getCopiesList().forEach(table.getCopies()::storePersistedCopy);
       }
     } catch (IOException | MalformedDataException e) {
       LOG.warn("starting without {}: {}", PATH, e.getMessage());
     }
     context.restartMarkCache().setChangeListener(this::requestWrite);
+    context.copyTombstones().setChangeListener(this::requestWrite);
     table.getCopies().setChangeListener(this::requestWrite);
   }
 
@@ -78,7 +81,11 @@ final class GroupHintFile {
     var state = GroupSnapshot.newBuilder();
     for (TopicSnapshot topic : copy.getTopicsList()) {
       if (topic.hasReadTopicId()) {
-        state.addTopicsBuilder().setName(topic.getName()).setReadTopicId(topic.getReadTopicId());
+        state
+            .addTopicsBuilder()
+            .setName(topic.getName())
+            .setReadTopicId(topic.getReadTopicId())
+            .setReadEpoch(topic.getReadEpoch());
       }
     }
     return state.build();
@@ -104,7 +111,8 @@ final class GroupHintFile {
     var hints =
         GroupHints.newBuilder()
             .setSavedAtMillis(getEpochMillis())
-            .addAllRestartMarks(context.restartMarkCache().listReplicas());
+            .addAllRestartMarks(context.restartMarkCache().listReplicas())
+            .addAllCopyTombstones(context.copyTombstones().listTombstones());
     var copiesByGroup = table.getCopies().captureCopies();
     worker.execute(() -> {
       copiesByGroup.forEach((name, copy) ->

@@ -103,7 +103,10 @@ final class GroupTable {
       awaitGroup(name, waiter);
     } else {
       Result.<Empty, Empty>forwardFailure(
-              waiter, _ -> loadGroup(name, search.listCandidates(name), waiter))
+              waiter,
+              _ ->
+                  loadGroup(
+                      name, search.listCandidates(name, copies.hasPersistedCopy(name)), waiter))
           .accept(context.locator().checkLocalCoordinator(name));
     }
   }
@@ -151,6 +154,7 @@ final class GroupTable {
       Optional.ofNullable(nextHoldersByName.get(name)).ifPresent(release::setNextHolder);
       // The coordinator may have restarted before a request made this broker restore the copy.
       copies.findCopy(name).ifPresent(release::setCopy);
+      release.setCopyTombstone(context.copyTombstones().createTombstone(name));
     }
     return Result.ofValue(release.build());
   }
@@ -226,10 +230,12 @@ final class GroupTable {
 
   private @Nullable GroupSnapshot takeCopy(String name, GroupRelease release) {
     GroupSnapshot localCopy = copies.removeCopy(name);
-    return release.hasCopy()
-            && (localCopy == null || CopyStore.isMoreComplete(release.getCopy(), localCopy))
-        ? release.getCopy()
-        : localCopy;
+    GroupSnapshot copy =
+        release.hasCopy()
+                && (localCopy == null || CopyStore.isMoreComplete(release.getCopy(), localCopy))
+            ? release.getCopy()
+            : localCopy;
+    return copy == null ? null : context.copyTombstones().removeEndedReads(name, copy);
   }
 
   private void restoreGroup(String name, GroupSnapshot snapshot) {

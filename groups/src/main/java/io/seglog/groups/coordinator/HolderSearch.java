@@ -64,11 +64,14 @@ final class HolderSearch {
         && context.getNanoTime() - lastLocalChangeNanos > ESTABLISHED_AFTER_NANOS;
   }
 
-  /** Returns the brokers that may hold {@code group}. In a stable cluster, there are none. */
-  List<BrokerInfo> listCandidates(String group) {
-    boolean isEstablished = isEstablished();
+  /**
+   * Returns the brokers that may hold {@code group}, or with {@code needsTombstone} may have held
+   * it while this broker was down. In a stable cluster, there are none.
+   */
+  List<BrokerInfo> listCandidates(String group, boolean needsTombstone) {
+    boolean skipsLowerScores = isEstablished() && !needsTombstone;
     return locator.rankMembers(group).stream()
-        .takeWhile(member -> !(isEstablished && locator.isLocal(member)))
+        .takeWhile(member -> !(skipsLowerScores && locator.isLocal(member)))
         .filter(member -> !locator.isLocal(member))
         .limit(MAX_CANDIDATE_COUNT)
         .map(Member::info)
@@ -105,6 +108,7 @@ final class HolderSearch {
           GroupRelease release =
               result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
           context.restartMarkCache().mergeReplica(release.getRestartMarks());
+          context.copyTombstones().mergeTombstone(release.getCopyTombstone());
           Consumer<Result<GroupRelease>> addCopy =
               later ->
                   callback.accept(

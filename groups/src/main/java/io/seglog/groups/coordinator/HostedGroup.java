@@ -59,6 +59,10 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final PauseDetector pauseDetector;
   private final Cancellable tickTimer;
   private final CoalescedTask activityCheck;
+
+  /** The members that {@link #restoreCopy} has restored from a copy without topics. */
+  private List<String> unvalidatedMemberIds = List.of();
+
   private int idleTickCount;
   private boolean wasActive;
   private boolean isInherited;
@@ -266,6 +270,10 @@ public final class HostedGroup implements GroupStateMachine.Owner {
                         .setCommitAgeNanos(idleNanos)
                         .setIsUnvalidated(copy.getTopicsCount() == 0));
             restoreSnapshot(snapshot.build());
+            if (copy.getTopicsCount() == 0) {
+              unvalidatedMemberIds =
+                  copy.getMembersList().stream().map(MemberSnapshot::getMemberId).toList();
+            }
             topics.storeMemberPresence();
           }
           callback.run();
@@ -297,6 +305,9 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   void discardGroup() {
     if (!isDiscarded) {
       isDiscarded = true;
+      if (!unvalidatedMemberIds.isEmpty() && !isActive()) {
+        context.copyTombstones().setDepartedMembers(name, unvalidatedMemberIds);
+      }
       discardListener.run();
       tickTimer.cancel();
       pauseDetector.close();

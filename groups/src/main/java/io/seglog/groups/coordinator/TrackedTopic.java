@@ -117,6 +117,9 @@ final class TrackedTopic {
   /** The topic that the Kafka members of a crashed coordinator read, while they may return. */
   private @Nullable TopicKey inheritedTopicId;
 
+  /** The group epoch of those members, or 0. It stays set until their tombstone is recorded. */
+  private long inheritedEpoch;
+
   /** The growth for which the last lookup had no capacity. */
   private long missingBytes;
 
@@ -225,9 +228,11 @@ final class TrackedTopic {
     var snapshot =
         TopicSnapshot.newBuilder().setName(name).setEmptyRanges(emptyRanges.takeSnapshot());
     if (inheritedTopicId != null) {
-      snapshot.setReadTopicId(inheritedTopicId);
+      snapshot.setReadTopicId(inheritedTopicId).setReadEpoch(inheritedEpoch);
     } else if (openTopic != null && hasKafkaReader()) {
-      snapshot.setReadTopicId(openTopic.topic().topicId().toKey());
+      snapshot
+          .setReadTopicId(openTopic.topic().topicId().toKey())
+          .setReadEpoch(openTopic.session().getWriter().getEpoch());
     }
     return snapshot;
   }
@@ -236,6 +241,7 @@ final class TrackedTopic {
   void restoreReadState(TopicSnapshot snapshot) {
     inheritedSummary = KnownTopics.findSummary(snapshot);
     inheritedTopicId = snapshot.hasReadTopicId() ? snapshot.getReadTopicId() : null;
+    inheritedEpoch = snapshot.getReadEpoch();
     emptyRanges.restoreSnapshot(snapshot.getEmptyRanges());
   }
 
@@ -485,7 +491,7 @@ final class TrackedTopic {
       snapshot.setFailure(failure);
     }
     if (inheritedTopicId != null) {
-      snapshot.setReadTopicId(inheritedTopicId);
+      snapshot.setReadTopicId(inheritedTopicId).setReadEpoch(inheritedEpoch);
     }
     if (awaitsEarlierMembers()) {
       snapshot.setRejoinTimeoutNanos(rejoinTimer.getRemainingNanos());
@@ -679,6 +685,7 @@ final class TrackedTopic {
       group.getMembers().recordDeletedTopic(name);
       if (hasKafkaReader()) {
         storeRestartMark(MAX_RESTART_TICK_COUNT);
+        context.copyTombstones().recordEndOfReads(openTopic.session().getWriter());
       }
       confirmedDepartureCount = departureCount;
     }
@@ -691,7 +698,11 @@ final class TrackedTopic {
     }
     if (openTopic == null || !openTopic.topic().topicId().toKey().equals(inheritedTopicId)) {
       storeRestartMark(MAX_RESTART_TICK_COUNT);
+      context
+          .copyTombstones()
+          .recordEndOfReads(group.getName(), inheritedTopicId, inheritedEpoch + 1);
       inheritedTopicId = null;
+      inheritedEpoch = 0;
     } else if (!awaitsEarlierMembers() || hasKafkaReader()) {
       inheritedTopicId = null;
     }
@@ -707,7 +718,19 @@ final class TrackedTopic {
     context.restartMarkCache().storeMarks(group.getName(), Map.of(name, tickCount));
   }
 
+  /** Returns whether {@code session} follows another coordinator's, and no reader remains. */
+  private boolean hasOutlastedEarlierReaders(OffsetSession session) {
+    return (inheritedEpoch > 0
+            || (session.hasCoordinatorChanged() && departureCount > 0 && !awaitsEarlierMembers()))
+        && inheritedTopicId == null
+        && !hasKafkaReader();
+  }
+
   private void closeSession() {
+    if (openTopic != null && hasOutlastedEarlierReaders(openTopic.session())) {
+      context.copyTombstones().recordEndOfReads(openTopic.session().getWriter());
+      inheritedEpoch = 0;
+    }
     rejoinTimer.cancel();
     if (openTopic != null) {
       if (!isReleased) {

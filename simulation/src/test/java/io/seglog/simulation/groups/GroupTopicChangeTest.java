@@ -243,7 +243,6 @@ class GroupTopicChangeTest {
 
   /** The crashed coordinator's {@code groups.hints} still has the id of the deleted topic. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void givesNoOffsetIfMemberLeftBeforeDeletionWhileCoordinatorWasDown() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
     member.takeRanges(TOPIC, 1);
