@@ -212,6 +212,9 @@ public final class ControlClient {
     private boolean outcomeUnknown;
     private @Nullable Failure lastFailure;
 
+    /** The last failure that a broker sent. It explains more than a later timeout does. */
+    private @Nullable Failure lastRefusal;
+
     Request(
         RpcMethod<Q, R> method,
         Q request,
@@ -270,25 +273,30 @@ public final class ControlClient {
                         : outage.getMessage())));
         return false;
       }
-      getLink(index).setTemporary(index != preferredIndex);
-      getLink(index)
-          .call(
-              method,
-              request,
-              Math.clamp(getRemainingNanos(), 1, MAX_ATTEMPT_TIMEOUT_NANOS),
-              (result, _) ->
-                  handleResult(
-                      index, result.isSuccess() ? responseCheck.apply(result.getValue()) : result));
+      BrokerLink link = getLink(index);
+      link.setTemporary(index != preferredIndex);
+      link.call(
+          method,
+          request,
+          Math.clamp(getRemainingNanos(), 1, MAX_ATTEMPT_TIMEOUT_NANOS),
+          (result, _) ->
+              handleResult(
+                  index,
+                  link,
+                  result.isSuccess() ? responseCheck.apply(result.getValue()) : result));
       return true;
     }
 
-    private void handleResult(int brokerIndex, Result<R> result) {
+    private void handleResult(int brokerIndex, BrokerLink link, Result<R> result) {
       window.finishAttempt(bucket);
       if (result.isFailure()
           && Failures.isRetryable(result.getFailure())
           // Only the caller's next poll ends a rebalance.
           && !result.hasErrorCode(ErrorCode.REBALANCE_IN_PROGRESS)) {
         failedIndexes.add(brokerIndex);
+        if (!Failures.isOutcomeUnknown(result.getFailure()) && link.hasAnswered()) {
+          lastRefusal = result.getFailure();
+        }
         scheduleRetry(result.getFailure());
         return;
       }
@@ -319,9 +327,15 @@ public final class ControlClient {
     }
 
     private void reportFailure(Failure failure) {
-      callback.accept(
-          Result.ofFailure(
-              outcomeUnknown ? failure.toBuilder().setCode(ErrorCode.TIMEOUT).build() : failure));
+      Failure.Builder reported = failure.toBuilder();
+      if (outcomeUnknown) {
+        reported.setCode(ErrorCode.TIMEOUT);
+      }
+      if (lastRefusal != null && !lastRefusal.equals(failure) && Failures.isRetryable(failure)) {
+        reported.setMessage(
+            lastRefusal.getMessage() + "; the last attempt failed: " + failure.getMessage());
+      }
+      callback.accept(Result.ofFailure(reported.build()));
     }
 
     private long getRemainingNanos() {

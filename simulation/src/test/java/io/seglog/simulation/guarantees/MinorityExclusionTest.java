@@ -94,6 +94,18 @@ class MinorityExclusionTest {
     requireExclusionAfterAddingBroker();
   }
 
+  /** Each refusal takes 2 s, so the deadline of the command usually ends its last attempt. */
+  @Test
+  void advisesAddingBrokersIfHalfOfHostsAreSilent() {
+    fixture.decommissionBroker(brokers.get(2));
+    brokers.subList(3, 5).forEach(broker -> broker.getMachine().cutPower());
+    fixture.runSeconds(30);
+
+    for (int commandIndex = 0; commandIndex < 5; commandIndex++) {
+      assertThat(declareLastBrokerLost().getFailure().getMessage()).contains("add brokers");
+    }
+  }
+
   private void requireExclusionAfterAddingBroker() {
     fixture.cluster.addBroker();
     fixture.runSeconds(30);
