@@ -111,6 +111,9 @@ final class AssignedRanges {
           position == null || e.getCode() == ErrorCode.OFFSET_OUT_OF_RANGE
               ? StartPosition.EARLIEST
               : StartPosition.ofOffset(position));
+      if (e.getCode() == ErrorCode.UNKNOWN_RANGE) {
+        return List.of(); // The topic was recreated with fewer ranges, and a revocation follows.
+      }
       throw e;
     }
   }
@@ -172,6 +175,7 @@ final class AssignedRanges {
         if (start.exceptionNow() instanceof SeglogException e
             && !e.isRetryable()
             && e.getCode() != ErrorCode.UNKNOWN_TOPIC
+            && e.getCode() != ErrorCode.UNKNOWN_RANGE
             && e.getCode() != ErrorCode.UNKNOWN_MEMBER
             && e.getCode() != ErrorCode.STALE_MEMBER_EPOCH) {
           refusal = e;

@@ -8,15 +8,18 @@ import io.seglog.client.consumer.AssignmentException;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.group.GroupSession.Assignment;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicOffsets;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +50,9 @@ public final class GroupConsumer implements ClientLoop.Resource {
 
   /** The offsets that automatic commits store. */
   private final Map<TopicRange, Long> processedOffsets = new LinkedHashMap<>();
+
+  /** The id that each topic had when it was first assigned to this consumer. */
+  private final Map<String, TopicKey> firstTopicIdsByName = new HashMap<>();
 
   private volatile Assignment latestAssignment = Assignment.NONE;
   private volatile @Nullable Failure heartbeatRefusal;
@@ -128,7 +134,8 @@ public final class GroupConsumer implements ClientLoop.Resource {
    *
    * @throws SeglogException if any topic failed; the others may be committed. After {@code
    *     UNKNOWN_MEMBER} or a retryable failure, keep polling: the uncommitted records are delivered
-   *     again.
+   *     again. {@code UNKNOWN_TOPIC} refuses an offset in a recreated topic that is beyond the
+   *     records that polls have returned, because it may belong to the deleted topic.
    */
   public synchronized void commit(Map<TopicRange, Long> offsets) {
     offsets.forEach((range, offset) -> {
@@ -137,6 +144,27 @@ public final class GroupConsumer implements ClientLoop.Resource {
         throw new IllegalArgumentException("range " + range + " is not assigned to this member");
       }
     });
+    var validOffsets = new LinkedHashMap<>(offsets);
+    validOffsets.entrySet().removeIf(entry -> isOfDeletedTopic(entry.getKey(), entry.getValue()));
+    storeOffsets(validOffsets);
+    offsets.forEach((range, offset) -> {
+      if (!validOffsets.containsKey(range)) {
+        throw new SeglogException(
+            Failures.create(
+                ErrorCode.UNKNOWN_TOPIC,
+                "offset=%d of %s is beyond the records returned since the topic was created again"
+                    .formatted(offset, range)));
+      }
+    });
+  }
+
+  private boolean isOfDeletedTopic(TopicRange range, long offset) {
+    return offset > ranges.getPositions().getOrDefault(range, 0L)
+        && !Objects.equals(
+            firstTopicIdsByName.get(range.topic()), appliedAssignment.topicIdsByRange().get(range));
+  }
+
+  private void storeOffsets(Map<TopicRange, Long> offsets) {
     if (!offsets.isEmpty()) {
       if (config.autoCommit()) {
         processedOffsets.putAll(offsets);
@@ -187,6 +215,8 @@ public final class GroupConsumer implements ClientLoop.Resource {
       ranges.removeRanges(revokedRanges);
     }
     ranges.addRanges(subtractRanges(next, appliedAssignment));
+    next.topicIdsByRange()
+        .forEach((range, topicId) -> firstTopicIdsByName.putIfAbsent(range.topic(), topicId));
     appliedAssignment = next;
     loop.execute(() -> getSession().confirmAssignment(next));
   }

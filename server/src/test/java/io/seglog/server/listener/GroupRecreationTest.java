@@ -1,0 +1,92 @@
+package io.seglog.server.listener;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertAll;
+
+import io.seglog.client.common.SeglogException;
+import io.seglog.client.consumer.ConsumerRecord;
+import io.seglog.client.group.GroupConsumer;
+import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.protocol.message.ErrorCode;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Checks a native group member whose topic is deleted and created again. */
+class GroupRecreationTest extends ClientFixture {
+  private static final Duration POLL_STEP = Duration.ofMillis(100);
+
+  @Test
+  void refusesOffsetOfDeletedTopicBeyondReturnedRecords() {
+    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 10, /* newCount= */ 2)) {
+      assertThatThrownBy(() -> consumer.commit(Map.of(range, 10L)))
+          .isInstanceOfSatisfying(
+              SeglogException.class,
+              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC));
+      assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join()).isEmpty();
+
+      consumer.commit(Map.of(range, 2L));
+    }
+
+    assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join())
+        .isEqualTo(Map.of(range, 2L));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void refusesOffsetOfDeletedTopicWithinReturnedRecords() {
+    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 2, /* newCount= */ 10)) {
+      assertAll(() -> assertThatThrownBy(() -> consumer.commit(Map.of(range, 2L))));
+    }
+  }
+
+  @Test
+  void pollsTopicThatWasRecreatedWithFewerRangesBeforeTheirStart() {
+    client.getAdmin().alterTopic(topic, 4, Map.of(), Set.of()).join();
+    try (GroupConsumer consumer = createManualConsumer()) {
+      while (consumer.getAssignment().size() < 4) {
+        consumer.poll(Duration.ZERO);
+      }
+      recreateTopic();
+      appendRecords(1);
+
+      while (consumer.getAssignment().size() != 1) {
+        consumer.poll(POLL_STEP);
+      }
+      assertThat(consumer.poll(POLL_TIMEOUT)).map(ConsumerRecord::offset).containsExactly(0L);
+    }
+  }
+
+  /** Returns a member that has polled all records of the topic and of its successor. */
+  private GroupConsumer readAcrossRecreation(int oldCount, int newCount) {
+    appendRecords(oldCount);
+    GroupConsumer consumer = createManualConsumer();
+    pollRecords(consumer, oldCount);
+    recreateTopic();
+    appendRecords(newCount);
+    pollRecords(consumer, newCount);
+    return consumer;
+  }
+
+  private static void pollRecords(GroupConsumer consumer, int recordCount) {
+    int polledCount = 0;
+    while (polledCount < recordCount) {
+      polledCount += consumer.poll(POLL_STEP).size();
+    }
+  }
+
+  private void recreateTopic() {
+    client.getAdmin().deleteTopic(topic).join();
+    client.getAdmin().createTopic(topic, 1, Map.of()).join();
+  }
+
+  private GroupConsumer createManualConsumer() {
+    return client.createGroupConsumer(
+        GroupConsumerConfig.of(topic, List.of(topic)).withAutoCommit(false));
+  }
+}
