@@ -298,7 +298,7 @@ public final class TopicCommand {
       description = {
         "Makes a range writable again after two replicas of its active segment were lost.",
         "Records that only they held are lost, and the next offset is 1,000,000,000 higher.",
-        "Also lets consumers cross sealed segments whose complete replicas are all lost."
+        "Also lets consumers cross sealed segments whose replicas are all lost or damaged."
       },
       footer = "  seglog topic seal-unclean clicks --range 0 --accept-data-loss")
   void sealUncleanly(

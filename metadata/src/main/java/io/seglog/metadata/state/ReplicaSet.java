@@ -35,10 +35,9 @@ public record ReplicaSet(List<BrokerIdentity> replicas, int completeMask) {
     return index >= 0 && (completeMask & (1 << index)) != 0;
   }
 
-  /** Returns whether a replica is lost, and none of the others is complete. */
+  /** Returns whether every replica is lost or incomplete, which includes a damaged one. */
   public boolean hasLostAllCopies(Predicate<BrokerIdentity> isLost) {
-    return replicas.stream().anyMatch(isLost)
-        && replicas.stream().filter(this::isComplete).allMatch(isLost);
+    return replicas.stream().filter(this::isComplete).allMatch(isLost);
   }
 
   /** Returns the brokers that remain if the replica with {@code storageId} is removed. */

@@ -334,17 +334,23 @@ final class HealthReport {
   }
 
   private void addLostSegmentProblem(StalledRange range) {
+    boolean hasLostReplica = range.getLostBrokerIdsCount() > 0;
     addProblem(
         true,
-        "consumers of range %d of topic %s stop in a sealed segment whose replicas on brokers %s are lost"
+        "consumers of range %d of topic %s stop in a sealed segment whose replicas %s"
             .formatted(
                 range.getRangeIndex(),
                 range.getTopicName(),
-                formatIds(range.getLostBrokerIdsList())),
+                hasLostReplica
+                    ? "on brokers %s are lost".formatted(formatIds(range.getLostBrokerIdsList()))
+                    : "are all damaged or incomplete"),
         (range.getAwaitedBrokerIdsCount() > 0
                 ? describeAwaitedBrokers(range.getAwaitedBrokerIdsList()) + "; then, "
                 : "")
-            + "to accept the loss of the records that only the lost replicas held, run: "
+            + (hasLostReplica
+                ? "to accept the loss of the records that only the lost replicas held, run: "
+                : "wait for repair; if this persists, to accept the loss of the records that no"
+                    + " replica can read, run: ")
             + formatSealCommand(range));
     health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
   }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** Extends an unclean seal to the range's sealed segments whose complete replicas are all lost. */
+/** Extends an unclean seal to the range's sealed segments that have no complete replica left. */
 record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
   static final RpcMethod<SegmentKey, Empty> SALVAGE_SEALED_SEGMENT =
       new RpcMethod<>(MessageType.SALVAGE_SEALED_SEGMENT, SegmentKey.parser(), Empty.parser());
