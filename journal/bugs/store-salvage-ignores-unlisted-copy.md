@@ -19,7 +19,7 @@ The same run now keeps 9.0 MB. The simulator's `ReplicaAuditor` compares the rec
 
 **Cost and limits:** Any stopped broker or failed store delays the salvage. A broker with an unclean segment lists that shard's replicas at each audit.
 `UpdateReplica.salvaged` is new in command version 4; a shard at an earlier version gets no mark. A restored replica serves its old records until repair has replaced it.
-The unclean seal of an active segment still reads only listed replicas, and not the second copy of an interrupted recovery.
+The unclean seal of an active segment had [the same flaw](store-active-salvage-ignores-unlisted-copy.md).
 
 **Test:** `keepsRecordsOfCopyThatInterruptedRepairLeft`, `waitsForStoppedBrokerThatMayHoldUnlistedCopy`, `marksSalvagedSegmentAsUnclean` and
 `replacesReplicaFromBackupThatPrecedesSalvage` in `UnreadableReplicaTest` fail without the fix.

@@ -153,16 +153,16 @@ public final class Replication {
    * Seals a segment of which two or more replicas are lost, at the end of the surviving one. This
    * may lose acknowledged records, so only an operator may ask for it.
    *
-   * <p>Call it on the surviving replica's broker, or on any broker if none survives. It fails while
-   * a replica neither responds nor is lost, and it seals cleanly if that is possible.
+   * <p>Call it on the surviving replica's broker, or on any broker if none survives. It seals
+   * cleanly if that is possible, and otherwise fails while any broker neither responds nor is lost.
    */
   public void sealUncleanly(SegmentId segmentId, Consumer<Result<Empty>> callback) {
     leaders.sealUncleanly(segmentId, callback);
   }
 
   /**
-   * Completes a sealed segment whose complete replicas are all lost with empty batches. Only an
-   * operator may ask for it. Call it on a surviving replica's broker, if there is one.
+   * Completes a sealed segment whose replicas are all lost or incomplete with empty batches. Only
+   * an operator may ask for it. Call it on a surviving replica's broker, if there is one.
    */
   public void salvageSealedSegment(SegmentId segmentId, Consumer<Result<Empty>> callback) {
     salvager.salvageSegment(segmentId, callback);

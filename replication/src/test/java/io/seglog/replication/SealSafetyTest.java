@@ -254,6 +254,34 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(first.getReplication().listBlockedRecoveries()).isEmpty();
   }
 
+  /** The seal that would list the second copy of a two-replica segment never reaches the shard. */
+  @Test
+  void uncleanSealKeepsUnlistedCopyOfTwoReplicaSegment() {
+    second.killAndMarkDead();
+    cluster.awaitSeal(segmentId);
+    assertThat(appendToCurrentLeader(1).getValue()).isEqualTo(1);
+    assertThat(cluster.listReplicaIds(rangeId)).containsExactly(0, 1);
+    SegmentId twoReplicaSegmentId = cluster.getActiveSegmentId(rangeId);
+    cluster.getShard().setAccess(first.getId(), TestShard.Access.UNREACHABLE);
+    leader.kill();
+    second.restart();
+    cluster.runUntil(() -> second.getStoredEndOffset(twoReplicaSegmentId) == 2);
+    first.kill();
+    List.of(leader, first).forEach(TestBroker::declareLost);
+
+    Result<Empty> result =
+        cluster
+            .getSimulator()
+            .awaitResult(
+                callback -> second.getReplication().sealUncleanly(twoReplicaSegmentId, callback));
+
+    assertThat(result).matches(Result::isSuccess);
+    SegmentInfo sealed = cluster.getShard().listSegments(rangeId).get(1);
+    assertThat(sealed.getEndOffset()).isEqualTo(2);
+    assertThat(sealed.getReplicas(2).getBrokerId()).isEqualTo(second.getId());
+    assertThat(sealed.getCompleteReplicaMask()).isEqualTo(0b100);
+  }
+
   private Result<Empty> sealUncleanly() {
     return cluster
         .getSimulator()

@@ -30,11 +30,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 
 /**
  * Two replicas of an active segment are lost, which is outside G1. The operator's unclean seals may
- * drop only what the third replica lacks, and no offset may be reused.
+ * drop only what no other broker holds, and no offset may be reused.
  */
 final class DoubleLossScenario implements Scenario {
   /** Two of five voters are a minority. */
@@ -133,13 +132,10 @@ final class DoubleLossScenario implements Scenario {
                   .filter(replica -> !lostIds.contains(replica.getBrokerId()))
                   .toList();
           if (segment.getReplicasCount() - survivors.size() == lostIds.size()) {
-            // The salvage of a sealed segment also reads the copies that the shard does not list.
-            Stream<Integer> sourceIds =
-                segment.hasEndOffset()
-                    ? cluster.getBrokers().stream().map(SimulatedBroker::getId)
-                    : survivors.stream().map(BrokerIdentity::getBrokerId);
+            // The salvage also reads the copies that the shard does not list.
             long storedEndOffset =
-                sourceIds
+                cluster.getBrokers().stream()
+                    .map(SimulatedBroker::getId)
                     .mapToLong(brokerId -> getStoredEndOffset(brokerId, segmentId))
                     .reduce(segment.getBaseOffset(), Math::max);
             recordLoss(topic, segmentId, segment, storedEndOffset);

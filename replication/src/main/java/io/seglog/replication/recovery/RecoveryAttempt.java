@@ -1,6 +1,9 @@
 package io.seglog.replication.recovery;
 
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
@@ -15,12 +18,14 @@ import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.runtime.loop.FanOut;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One attempt to find the end of an active segment. It fences a quorum, extends the local replica
@@ -42,6 +47,7 @@ final class RecoveryAttempt {
   private int pendingFenceCount;
   private boolean awaitingQuorum = true;
   private boolean unclean;
+  private List<Salvage.Source> unlistedCopies = List.of();
 
   RecoveryAttempt(
       Recoveries recoveries,
@@ -109,7 +115,7 @@ final class RecoveryAttempt {
       awaitingQuorum = false;
       unclean = !quorum.isReached();
       if (unclean) {
-        salvageBatches();
+        findUnlistedCopies();
       } else {
         extendLocalReplica();
       }
@@ -147,31 +153,80 @@ final class RecoveryAttempt {
     }
   }
 
-  /** Collects in the local replica every batch that any replica can still serve. */
+  /**
+   * Fails unless every unlisted broker answers or is lost. Only a seal lists the {@link SecondCopy}
+   * on a spare broker, so any broker may hold batches that the listed replicas lack.
+   */
+  private void findUnlistedCopies() {
+    Membership membership = context.loop().membership();
+    FanOut.<Member, Salvage.Source>collectResults(
+        membership.listMembers().stream()
+            .filter(member -> !isListed(member.identity()) && !membership.isLost(member.identity()))
+            .toList(),
+        this::fenceUnlistedBroker,
+        Result.forwardFailure(
+            callback,
+            sources -> {
+              unlistedCopies =
+                  sources.stream()
+                      .filter(source -> source.endOffset() > state.getSealedEndOffset())
+                      .toList();
+              salvageBatches();
+            }));
+  }
+
+  private void fenceUnlistedBroker(Member member, Consumer<Result<Salvage.Source>> done) {
+    int brokerId = member.getBrokerId();
+    if (member.isDead()) {
+      // The operator's request expires before a fence does, and its error would name no broker.
+      done.accept(
+          Salvage.createSourceFailure(
+              brokerId, Failures.create(ErrorCode.UNREACHABLE, "gossip reports it as dead")));
+      return;
+    }
+    context
+        .requests()
+        .fenceReplica(
+            brokerId,
+            segmentId,
+            result ->
+                done.accept(
+                    result.isSuccess()
+                        ? result.map(reply -> new Salvage.Source(reply.broker(), reply.endOffset()))
+                        : Salvage.createSourceFailure(brokerId, result.getFailure())));
+  }
+
+  private boolean isListed(BrokerIdentity broker) {
+    return replicas.stream().anyMatch(replica -> replica.getStorageId() == broker.getStorageId());
+  }
+
+  /** Collects in the local replica every batch that any broker can still serve. */
   private void salvageBatches() {
     List<Integer> indexes = quorum.listNonEmptyIndexes();
-    if (indexes.isEmpty()) {
+    if (indexes.isEmpty() && unlistedCopies.isEmpty()) {
       completeWithEmptySegment();
       return;
     }
-    if (!indexes.contains(localIndex)) {
+    if (!indexes.isEmpty() && !indexes.contains(localIndex)) {
       failAttempt("this broker holds no batch of the segment");
       return;
     }
+    List<Salvage.Source> sources =
+        Stream.concat(
+                indexes.stream()
+                    .sorted(Comparator.comparing(index -> index != localIndex))
+                    .map(index ->
+                        new Salvage.Source(replicas.get(index), quorum.getReplicaEndOffset(index))),
+                unlistedCopies.stream())
+            .toList();
     if (!context.isStoreWritable()
-        && indexes.stream()
-            .allMatch(index ->
-                quorum.getReplicaEndOffset(index) <= quorum.getReplicaEndOffset(localIndex))) {
+        && !indexes.isEmpty()
+        && sources.stream()
+            .allMatch(source -> source.endOffset() <= quorum.getReplicaEndOffset(localIndex))) {
       // A full disk takes no second copy, and the longest replica needs none unless it is damaged.
       selectEnd();
       return;
     }
-    List<Salvage.Source> sources =
-        indexes.stream()
-            .sorted(Comparator.comparing(index -> index != localIndex))
-            .map(
-                index -> new Salvage.Source(replicas.get(index), quorum.getReplicaEndOffset(index)))
-            .toList();
     new Salvage(
             context,
             copier,
@@ -185,14 +240,18 @@ final class RecoveryAttempt {
   private void selectSalvagedEnd(StoredSegment salvaged) {
     SegmentStore store = context.loop().store();
     StoredSegment original = store.findSegment(segmentId);
-    if (original == null || original.getSealedEndOffset() != StoredSegment.NOT_SEALED) {
+    boolean sealedElsewhere =
+        original == null
+            ? quorum.listNonEmptyIndexes().contains(localIndex)
+            : original.getSealedEndOffset() != StoredSegment.NOT_SEALED;
+    if (sealedElsewhere) {
       store.deleteSegment(salvaged);
       failAttempt("another broker sealed the segment");
     } else if (salvaged.getEndOffset() == salvaged.getBaseOffset()) {
       store.deleteSegment(salvaged);
       completeWithEmptySegment();
     } else {
-      if (original.isDamaged()) {
+      if (original != null && original.isDamaged()) {
         store.markDamaged(salvaged);
       }
       store.publishReplacement(salvaged);
@@ -216,18 +275,53 @@ final class RecoveryAttempt {
     BrokerIdentity local = context.loop().identity();
     if (unclean
         && quorum.listHolderIndexes().isEmpty()
-        && !SecondCopy.runsOnListedDisk(context, replicas, local.getBrokerId())
-        && replicas.size() == ReplicaSet.FULL_SIZE
-        && context.loop().membership().areAllMembersUpgraded()) {
+        && !isListed(local)
+        && replicas.size() == ReplicaSet.FULL_SIZE) {
       // The shard keeps this segment, and repairs only one that has a live replica.
-      int index =
-          IntStream.range(0, replicas.size())
-              .filter(i -> replicas.get(i).getBrokerId() == local.getBrokerId())
-              .findFirst()
-              .orElse(0);
-      seal.setReplacedReplicaIndex(index).setAddedReplica(local.toBuilder().clearIncarnation());
+      listReplica(seal, local);
     }
     callback.accept(Result.ofValue(new SegmentEnd(seal.build(), end.producers())));
+  }
+
+  /**
+   * Lists the salvaged replica as the only complete one. Any other may be damaged, and reports
+   * itself once it has checked. If none does, {@link SealedSegmentSalvager} completes the segment.
+   */
+  private void completeUncleanSeal(Seal.Builder seal, ProducerTable producers) {
+    BrokerIdentity local = context.loop().identity();
+    Optional<Salvage.Source> remoteCopy =
+        unlistedCopies.stream()
+            .filter(copy -> !context.isLocalBroker(copy.replica().getBrokerId()))
+            .max(Comparator.comparingLong(Salvage.Source::endOffset));
+    int listedIndex =
+        ReplicaSet.fromSegment(state.getActiveSegment()).findIndex(local.getStorageId());
+    if (listedIndex >= 0) {
+      seal.setCompleteReplicaMask(1 << listedIndex);
+    } else if (!context.loop().membership().isAdmitted() && remoteCopy.isPresent()) {
+      // A new directory joins only once every sealed segment has a copy on a member.
+      listReplica(seal, remoteCopy.get().replica());
+    } else {
+      int index = listReplica(seal, local);
+      seal.setCompleteReplicaMask(index < 0 ? 0 : 1 << index);
+    }
+    callback.accept(Result.ofValue(new SegmentEnd(seal.build(), producers)));
+  }
+
+  /** Adds {@code broker} to {@code seal}. Returns its index, or -1 if the shard cannot list it. */
+  private int listReplica(Seal.Builder seal, BrokerIdentity broker) {
+    // A set names each broker once, so a new directory must replace its broker's previous one.
+    int previousIndex =
+        replicas.stream().map(BrokerIdentity::getBrokerId).toList().indexOf(broker.getBrokerId());
+    boolean hasVacancy = replicas.size() < ReplicaSet.FULL_SIZE;
+    if (hasVacancy ? previousIndex >= 0 : !context.loop().membership().areAllMembersUpgraded()) {
+      return -1;
+    }
+    seal.setAddedReplica(broker.toBuilder().clearIncarnation());
+    if (hasVacancy) {
+      return replicas.size();
+    }
+    seal.setReplacedReplicaIndex(Math.max(0, previousIndex));
+    return seal.getReplacedReplicaIndex();
   }
 
   /**
@@ -284,6 +378,10 @@ final class RecoveryAttempt {
   }
 
   private void ensureSecondCopy(Seal.Builder seal, ProducerTable producers) {
+    if (unclean) {
+      completeUncleanSeal(seal, producers);
+      return;
+    }
     new SecondCopy(
             context,
             segmentId,

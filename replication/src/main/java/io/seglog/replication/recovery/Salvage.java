@@ -59,6 +59,14 @@ final class Salvage {
     leaderEpoch = segmentId.epoch();
   }
 
+  /** Returns the refusal of an unclean seal whose fence of {@code brokerId} has failed. */
+  static Result<Source> createSourceFailure(int brokerId, Failure cause) {
+    return Result.ofFailure(
+        ErrorCode.REPLICA_UNAVAILABLE,
+        "brokerId=%d may hold records of the segment, so it must answer or be declared lost: %s"
+            .formatted(brokerId, Failures.formatFailure(cause)));
+  }
+
   /** Starts instead of {@link #copyNextChunk}, and yields a complete replica without the mark. */
   void copySealedSegment(SegmentInfo segment) {
     sealedEndOffset = segment.getEndOffset();

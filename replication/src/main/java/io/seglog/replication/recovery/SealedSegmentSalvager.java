@@ -2,7 +2,6 @@ package io.seglog.replication.recovery;
 
 import io.seglog.membership.Member;
 import io.seglog.metadata.state.ReplicaSet;
-import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
@@ -22,6 +21,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a sealed segment whose complete replicas are all lost a complete local replica, with empty
- * batches at the offsets that no surviving replica can read. Repair then copies it as usual.
+ * Gives a sealed segment whose replicas are all lost or incomplete a complete local replica, with
+ * empty batches at the offsets that no surviving replica can read. Repair then copies it as usual.
  */
 public final class SealedSegmentSalvager {
   private static final Logger LOG = LoggerFactory.getLogger(SealedSegmentSalvager.class);
@@ -118,10 +118,7 @@ public final class SealedSegmentSalvager {
   private static Result<Salvage.Source> createSource(
       SegmentInfo segment, BrokerIdentity replica, Result<PeerRequests.FenceReply> result) {
     if (result.isFailure()) {
-      return Result.ofFailure(
-          ErrorCode.REPLICA_UNAVAILABLE,
-          "brokerId=%d may hold records of the segment, so it must answer or be declared lost: %s"
-              .formatted(replica.getBrokerId(), Failures.formatFailure(result.getFailure())));
+      return Salvage.createSourceFailure(replica.getBrokerId(), result.getFailure());
     }
     PeerRequests.FenceReply reply = result.getValue();
     return reply.broker().getStorageId() == replica.getStorageId()
@@ -215,14 +212,20 @@ public final class SealedSegmentSalvager {
       return;
     }
     // A set names each broker once, so a new directory must replace its broker's previous one.
-    BrokerIdentity replaced =
+    Optional<BrokerIdentity> replaced =
         segment.getReplicasList().stream()
             .filter(context.loop().membership()::isLost)
-            .max(Comparator.comparing(replica -> context.isLocalBroker(replica.getBrokerId())))
-            .orElseThrow();
+            .max(Comparator.comparing(replica -> context.isLocalBroker(replica.getBrokerId())));
+    if (replaced.isEmpty()) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.RANGE_UNAVAILABLE,
+              "segmentId=%s no longer lists this broker".formatted(segmentId)));
+      return;
+    }
     submitUpdate(
         segmentId,
-        UpdateReplica.newBuilder().setReplacedStorageId(replaced.getStorageId()),
+        UpdateReplica.newBuilder().setReplacedStorageId(replaced.get().getStorageId()),
         Result.forwardFailure(callback, _ -> reportCompletion.run()));
   }
 

@@ -35,12 +35,6 @@ record SecondCopy(
     Consumer<Result<Seal>> callback,
     Runnable noTargetListener) {
   void ensureSecondCopy() {
-    if (seal.getUnclean()) {
-      // Any other replica may be damaged, and reports itself once it has checked.
-      markComplete(localIndex);
-      callback.accept(Result.ofValue(seal.build()));
-      return;
-    }
     var shortIndexes = new ArrayDeque<Integer>();
     for (int index : quorum.listHolderIndexes()) {
       if (index == localIndex || quorum.getReplicaEndOffset(index) >= seal.getEndOffset()) {
@@ -124,7 +118,7 @@ record SecondCopy(
         .orElse(null);
   }
 
-  static boolean runsOnListedDisk(
+  private static boolean runsOnListedDisk(
       PeerContext context, List<BrokerIdentity> replicas, int brokerId) {
     Member member = context.loop().membership().findMember(brokerId);
     return member != null
