@@ -328,7 +328,10 @@ final class HealthReport {
       addProblem(
           true,
           description,
-          "wait for the recovery; if this persists, run for each replica: seglog broker status ID");
+          "wait for the recovery; if this persists, run for each replica: seglog broker status ID;"
+              + " if two replicas are lost or damaged, to accept the loss of the records that no"
+              + " broker can read, run: "
+              + formatSealCommand(range));
     }
     health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
   }
