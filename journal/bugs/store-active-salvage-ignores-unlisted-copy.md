@@ -2,10 +2,11 @@
 
 **Status:** fixed.
 
-**Found by:** the model-run review of the [salvage of sealed segments](store-salvage-ignores-unlisted-copy.md), by reading. Reproduced in the simulator.
+**Found by:** the model-run review of the [salvage of sealed segments](store-salvage-ignores-unlisted-copy.md), by reading. Reproduced in the simulator and on real processes.
 
 **Symptom:** A segment's leader was lost, and the third replica lagged and had a full disk. The recovery copied the segment to a spare broker, and its own broker was lost before the seal.
 `seal-unclean` then dropped two acknowledged records that the spare held, or all four if the third replica was lost too. A segment with two replicas needs no full disk for this.
+On eight real brokers, with the copy interrupted after about 35 batches, consumers read 1 record without the fix, and 832 with it.
 
 **Cause:** Only the seal lists the second copy, and the unclean seal read only listed replicas.
 
