@@ -16,6 +16,7 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.SetBrokerStateRequest;
 import io.seglog.server.operations.CommandSession.Command;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
@@ -89,8 +90,7 @@ record BrokerManager(
               BrokerState.DRAINING,
               status -> reportProgress(command, status, describeDrainProgress(brokerId, status)));
       case DECOMMISSION -> decommissionBroker(command, member);
-      case DECLARE_LOST ->
-          declareLost(command, member.identity(), reportExclusion(brokerId, command::sendResult));
+      case DECLARE_LOST -> declareMemberLost(command, member);
       case ACTION_UNSPECIFIED, UNRECOGNIZED ->
           command.sendResult(
               Result.ofFailure(
@@ -302,6 +302,18 @@ record BrokerManager(
               .formatted(segmentCount, status.getHostedShardCount()));
     }
     return COMPLETE;
+  }
+
+  /** A replacement that has not joined lists its own data directory instead of the failed one. */
+  private void declareMemberLost(Command command, Member member) {
+    int brokerId = member.getBrokerId();
+    OptionalLong awaitedId = membership.findAwaitedStorageId();
+    if (caller.isLocal(brokerId) && awaitedId.isPresent() && !command.getRequest().hasStorageId()) {
+      command.runIfAwaited(
+          () -> forwardRequest(command, command.getRequest().toBuilder().setStorageId(awaitedId.getAsLong())));
+    } else {
+      declareLost(command, member.identity(), reportExclusion(brokerId, command::sendResult));
+    }
   }
 
   private void declareLost(

@@ -63,7 +63,13 @@ final class LocalBrokerState {
   }
 
   void setState(SetBrokerStateRequest request, Consumer<Result<Empty>> callback) {
-    if (request.hasExpectedVersion() && request.getExpectedVersion() != version) {
+    if (!membership.isReady()) {
+      // The join may replace the state of a restored data directory by the cluster's record.
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.REPLICA_UNAVAILABLE,
+              "broker %d has not joined the cluster yet".formatted(request.getBrokerId())));
+    } else if (request.hasExpectedVersion() && request.getExpectedVersion() != version) {
       callback.accept(CONCURRENT_CHANGE);
     } else if (request.getStartsRemoval()) {
       startRemoval(callback);
@@ -97,7 +103,7 @@ final class LocalBrokerState {
   /** A request that changes nothing also gets a version, so that no earlier one can follow it. */
   private void changeState(BrokerState state, long commandId, Consumer<Result<Empty>> callback) {
     long changeVersion = ++version;
-    boolean needsCheck = membership.isReady() && state != membership.getLocalMember().state();
+    boolean needsCheck = state != membership.getLocalMember().state();
     pendingChangeCount++;
     new PeerCheck(
             needsCheck ? getRequiredBrokerCount(state) : 0,

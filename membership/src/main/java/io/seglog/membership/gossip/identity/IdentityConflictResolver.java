@@ -17,6 +17,7 @@ import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashSet;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -95,6 +96,13 @@ public final class IdentityConflictResolver {
   /** Returns whether this broker must hold nothing, because its previous directory may return. */
   public boolean isAwaitingReplacement() {
     return !local.isAdmitted() && !predecessorStorageIds.isEmpty();
+  }
+
+  /** Returns the storage id of the previous directory, if this broker awaits exactly one. */
+  public OptionalLong findAwaitedStorageId() {
+    return isAwaitingReplacement() && predecessorStorageIds.size() == 1
+        ? OptionalLong.of(predecessorStorageIds.iterator().next())
+        : OptionalLong.empty();
   }
 
   /** Returns how many other data directories with the local broker id await their exclusion. */
