@@ -65,6 +65,11 @@ public final class RaftNode {
     return local.getCommitIndex();
   }
 
+  /** Returns the estimated heap of the entries that no snapshot has replaced yet. */
+  public long getLogSizeBytes() {
+    return log.getSizeBytes(log.getBaseIndex(), log.getLastIndex());
+  }
+
   public long getLastIndex() {
     return log.getLastIndex();
   }

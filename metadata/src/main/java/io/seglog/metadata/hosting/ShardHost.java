@@ -54,6 +54,7 @@ public final class ShardHost {
   private long tick;
   private boolean stopping;
   private volatile int ledShardCount;
+  private volatile long logBytes;
 
   private ShardHost(ReplicaTable replicas, Initialization initialization, Settings settings) {
     this.replicas = replicas;
@@ -76,6 +77,7 @@ public final class ShardHost {
     metrics.registerGauge(
         "shard_replicas", "Shard replicas on this broker.", replicas.getReplicas()::size);
     metrics.registerGauge("shard_leaders", "Shards that this broker leads.", () -> ledShardCount);
+    metrics.registerGauge("shard_log_bytes", "Estimated heap of the Raft logs.", () -> logBytes);
   }
 
   /**
@@ -205,6 +207,10 @@ public final class ShardHost {
             || !isStorageHealthy()
             || local.state() != BrokerState.ACTIVE;
     replicas.onTick(tick, lowPriority);
+    logBytes =
+        replicas.getReplicas().stream()
+            .mapToLong(replica -> replica.getNode().getLogSizeBytes())
+            .sum();
     if (tick % SUPERVISION_TICKS == 0) {
       List<LedShard> ledShards = listLedShards();
       ledShardCount = ledShards.size();

@@ -48,6 +48,9 @@ final class FollowerReplica {
   /** Encoded, because only a recovery reads it, and the parsed form is several times larger. */
   private final byte[] encodedState;
 
+  /** The producers of earlier segments, in {@code encodedState} and again in a checkpoint. */
+  final int snapshotBytes;
+
   private final int initialProducerCount;
 
   FollowerReplica(
@@ -62,6 +65,7 @@ final class FollowerReplica {
     startOffset = state.getStartOffset();
     route = Routes.createRoute(state);
     encodedState = state.toByteArray();
+    snapshotBytes = 2 * state.getProducerState().size();
     initialProducerCount = ProducerSnapshots.estimateProducerCount(state.getProducerState());
   }
 

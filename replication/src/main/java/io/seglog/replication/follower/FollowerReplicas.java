@@ -19,6 +19,7 @@ import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.ProducerUsage;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
@@ -66,6 +67,7 @@ public final class FollowerReplicas {
    */
   private final SequencedMap<SegmentId, Long> sealNoticeDeadlineTicks = new LinkedHashMap<>();
 
+  private final ProducerUsage producerUsage = new ProducerUsage();
   private Consumer<SegmentId> unresolvedListener = _ -> {};
   private long receivedBytes;
 
@@ -90,6 +92,12 @@ public final class FollowerReplicas {
             "replication_followed_segments",
             "Active segments that this broker follows.",
             replicasByRange::size);
+    loop.environment()
+        .metrics()
+        .registerGauge(
+            "replication_followed_producer_bytes",
+            "Heap of the producer state of the active segments that this broker follows.",
+            producerUsage::getHeapBytes);
     context.ticker().addTask(this::onTick);
   }
 
@@ -291,6 +299,8 @@ public final class FollowerReplicas {
         context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
     var replica = new FollowerReplica(state, stored, stream, slot, context.ticker());
     replicasByRange.put(segmentId.rangeId(), replica);
+    replica.producers.attachUsage(producerUsage);
+    producerUsage.addSnapshotBytes(replica.snapshotBytes);
     followedRanges.addReplica(replica);
     return replica;
   }
@@ -304,6 +314,8 @@ public final class FollowerReplicas {
     if (replica != null) {
       replica.stream.fenceReplica(replica);
       replicasByRange.remove(replica.segmentId.rangeId());
+      replica.producers.detachUsage();
+      producerUsage.addSnapshotBytes(-replica.snapshotBytes);
       schedule.removeReplica(replica);
     }
   }

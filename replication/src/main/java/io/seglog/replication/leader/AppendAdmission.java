@@ -12,6 +12,7 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.ProducerUsage;
 import io.seglog.replication.producer.SequenceStatus;
 import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.storage.SegmentStore;
@@ -44,8 +45,8 @@ final class AppendAdmission {
   private final LongAdder overloadCount;
   private final LongAdder throttledProducerCount;
   private final LongAdder quotaRefusalCount;
+  private final ProducerUsage producerUsage = new ProducerUsage();
   private @Nullable NavigableMap<String, Failure> quotaRefusalsByPrefix;
-  private long producerCount;
   private long queuedBytes;
 
   AppendAdmission(PeerContext context, WritePipeline pipeline) {
@@ -59,7 +60,15 @@ final class AppendAdmission {
         .registerGauge(
             "replication_producers",
             "Pairs of producer and active segment that this broker leads.",
-            () -> producerCount);
+            producerUsage::getProducerCount);
+    context
+        .loop()
+        .environment()
+        .metrics()
+        .registerGauge(
+            "replication_led_producer_bytes",
+            "Heap of the producer state of the active segments that this broker leads.",
+            producerUsage::getHeapBytes);
     maxRangeCount =
         context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
             / context.loop().loopCount()
@@ -181,12 +190,12 @@ final class AppendAdmission {
 
   /** Returns whether a new producer of this range would be refused. */
   boolean isAtProducerLimit(ProducerTable producers) {
-    return isAtLimit(producerCount, maxProducerCount) || isAtRangeLimit(producers);
+    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount) || isAtRangeLimit(producers);
   }
 
   /** Returns whether the eviction of idle producers may soon decide the admission of a new one. */
   boolean isNearProducerLimit(ProducerTable producers) {
-    return isNearProducerLimit(producerCount, producers.getProducerCount());
+    return isNearProducerLimit(producerUsage.getProducerCount(), producers.getProducerCount());
   }
 
   boolean isNearProducerLimit(long loopProducerCount, int rangeProducerCount) {
@@ -194,9 +203,9 @@ final class AppendAdmission {
         || rangeProducerCount >= ProducerTable.SOFT_PRODUCER_LIMIT;
   }
 
-  /** Corrects the count of entries in all tables, which otherwise only grows. */
-  void setProducerCount(long producerCount) {
-    this.producerCount = producerCount;
+  /** Returns the totals of the tables of all segments that this loop leads. */
+  ProducerUsage getProducerUsage() {
+    return producerUsage;
   }
 
   private boolean isAtRangeLimit(ProducerTable producers) {
@@ -218,13 +227,12 @@ final class AppendAdmission {
               ? "the range remembers producerCount=%d, which is its limit"
                   .formatted(producers.getProducerCount())
               : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes"
-                  .formatted(producerCount);
+                  .formatted(producerUsage.getProducerCount());
       return Failures.createOverloaded(
           "a new producer is refused until another has been idle for %d s: %s"
               .formatted(Range.MIN_PRODUCER_RETENTION_SECONDS, limit),
           CAPACITY_RETRY_DELAY_MILLIS);
     }
-    producerCount++;
     return null;
   }
 

@@ -33,7 +33,6 @@ final class RangeMaintainer {
     private final LedRange range;
     private long dueTick;
     private boolean quiet;
-    private int producerCount;
     private int nextExpirySeconds;
     private int refreshDueSeconds = -1;
 
@@ -54,8 +53,6 @@ final class RangeMaintainer {
 
   /** An entry is obsolete if its visit has another {@code dueTick}. */
   private final NavigableMap<Long, Deque<Visit>> visitsByTick = new TreeMap<>();
-
-  private long producerCount;
 
   RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
     this.context = context;
@@ -87,7 +84,6 @@ final class RangeMaintainer {
   void removeRange(Visit visit, boolean wasLast) {
     visit.dueTick = -1;
     visit.quiet = false;
-    setProducerCount(visit, 0);
     if (wasLast) {
       visitsByTick.clear();
     }
@@ -107,9 +103,6 @@ final class RangeMaintainer {
       if (visit.dueTick == due.getKey()) {
         visitRange(visit);
       }
-    }
-    if (context.getTick() % Ticker.TICKS_PER_SECOND == 0) {
-      context.admission().setProducerCount(producerCount);
     }
   }
 
@@ -141,7 +134,6 @@ final class RangeMaintainer {
       delaySeconds = Math.clamp(remainingNanos / SECOND_NANOS, 1, delaySeconds);
       expireProducers(visit, segment.getProducers());
     }
-    setProducerCount(visit, segment == null ? 0 : segment.getProducers().getProducerCount());
     visit.quiet = delaySeconds > 1;
     scheduleVisit(visit, delaySeconds * Ticker.TICKS_PER_SECOND);
     refreshIfDue(visit);
@@ -150,11 +142,6 @@ final class RangeMaintainer {
   private void scheduleVisit(Visit visit, long delayTicks) {
     visit.dueTick = context.getTick() + delayTicks;
     visitsByTick.computeIfAbsent(visit.dueTick, _ -> new ArrayDeque<>()).add(visit);
-  }
-
-  private void setProducerCount(Visit visit, int count) {
-    producerCount += count - visit.producerCount;
-    visit.producerCount = count;
   }
 
   /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */

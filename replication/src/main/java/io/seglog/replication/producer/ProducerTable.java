@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last five batches of each producer of one range.
@@ -64,6 +65,19 @@ public final class ProducerTable {
   private int producerCount;
   private int maxProducerCount = MAX_PRODUCER_COUNT;
   private boolean incomplete;
+  private @Nullable ProducerUsage usage;
+
+  /** Counts this table, with all its later changes, in {@code newUsage} only. */
+  public void attachUsage(ProducerUsage newUsage) {
+    detachUsage();
+    usage = newUsage;
+    addUsage(producerCount, getHeapBytes());
+  }
+
+  public void detachUsage() {
+    addUsage(-producerCount, -getHeapBytes());
+    usage = null;
+  }
 
   public int getProducerCount() {
     return producerCount;
@@ -437,6 +451,7 @@ public final class ProducerTable {
     entries[entry + HEADER] = OCCUPIED_BIT;
     maxTimestamps[entry / ENTRY_LENGTH] = Long.MIN_VALUE;
     producerCount++;
+    addUsage(1, 0);
     return entry;
   }
 
@@ -459,10 +474,21 @@ public final class ProducerTable {
       System.arraycopy(entries, entry, rebuilt.entries, rebuiltEntry, ENTRY_LENGTH);
       rebuilt.maxTimestamps[rebuiltEntry / ENTRY_LENGTH] = getMaxTimestamp(entry);
     }
+    addUsage(retainedEntries.length - producerCount, rebuilt.getHeapBytes() - getHeapBytes());
     entries = rebuilt.entries;
     maxTimestamps = rebuilt.maxTimestamps;
     indexMask = rebuilt.indexMask;
     producerCount = retainedEntries.length;
+  }
+
+  private long getHeapBytes() {
+    return (long) entries.length * Integer.BYTES + (long) maxTimestamps.length * Long.BYTES;
+  }
+
+  private void addUsage(long addedProducerCount, long addedHeapBytes) {
+    if (usage != null) {
+      usage.addUsage(addedProducerCount, addedHeapBytes);
+    }
   }
 
   /** Returns a power of two that keeps the load factor near or below 0.8, and one entry free. */

@@ -134,7 +134,7 @@ public final class ProducerCheckpoints {
 
   private void writeFile(ProducerCheckpointList contents) {
     try {
-      file.writePayload(contents.toByteArray());
+      file.writePayload(contents::writeTo, contents.getSerializedSize());
       writtenBytes.add(contents.getSerializedSize());
     } catch (IOException e) {
       LOG.warn("cannot write file={}: {}", file.path(), e.toString());

@@ -22,8 +22,8 @@ public final class HeapEstimates {
   /** An entry of a producer table, including unused capacity. */
   public static final int PRODUCER_BYTES = 128;
 
-  /** A leader's entry with those that a balanced broker holds as a follower. */
-  public static final int REPLICATED_PRODUCER_BYTES = PRODUCER_BYTES * 5 / 2;
+  /** The copy of an entry with five batches that a seal or a checkpoint encodes. */
+  public static final int ENCODED_PRODUCER_BYTES = 48;
 
   private HeapEstimates() {}
 }

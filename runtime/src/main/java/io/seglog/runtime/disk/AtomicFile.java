@@ -2,11 +2,15 @@ package io.seglog.runtime.disk;
 
 import static io.seglog.protocol.Hashes.computeChecksum;
 
+import io.seglog.protocol.ChunkedOutputStream;
 import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 
 /**
  * A small file that is replaced atomically and durably. Calls block.
@@ -18,19 +22,36 @@ import java.util.Optional;
 public record AtomicFile(Disk disk, String path, int version) {
   private static final int MAGIC = 0x53474c46;
   private static final int HEADER_SIZE_BYTES = 8;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** The source of a payload. */
+  public interface PayloadWriter {
+    void writeTo(OutputStream output) throws IOException;
+  }
 
   /** A payload, and the version with which it was written. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   public record Contents(int version, byte[] payload) {}
 
   public void writePayload(byte[] payload) throws IOException {
-    ByteBuffer contents = ByteBuffer.allocate(HEADER_SIZE_BYTES + payload.length + Integer.BYTES);
-    contents.putInt(MAGIC).putInt(version).put(payload);
-    contents.putInt(computeChecksum(contents.slice(0, contents.position()))).flip();
+    writePayload(output -> output.write(payload), payload.length);
+  }
+
+  /** Streams a payload of {@code sizeBytes}, so that the heap holds no whole copy of it. */
+  public void writePayload(PayloadWriter writer, int sizeBytes) throws IOException {
     String temporaryPath = path + ".tmp";
     try (DiskFile file = disk.openFile(temporaryPath, Disk.OpenOption.CREATE)) {
       file.truncate(0);
-      file.write(contents, 0);
+      var chunks =
+          new ChunkedOutputStream(
+              Math.min(HEADER_SIZE_BYTES + sizeBytes + Integer.BYTES, MAX_CHUNK_BYTES),
+              file::write);
+      var checksum = new CRC32C();
+      var output = new CheckedOutputStream(chunks, checksum);
+      output.write(ByteBuffer.allocate(HEADER_SIZE_BYTES).putInt(MAGIC).putInt(version).array());
+      writer.writeTo(output);
+      chunks.write(ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+      chunks.close();
       file.sync();
     }
     disk.renameFile(temporaryPath, path);

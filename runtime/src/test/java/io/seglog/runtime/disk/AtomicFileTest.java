@@ -3,11 +3,14 @@ package io.seglog.runtime.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.system.FileSystemDisk;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +27,26 @@ class AtomicFileTest {
       assertThat(file.readPayload().orElseThrow()).containsExactly(4);
       assertThatThrownBy(new AtomicFile(disk, "state", 1)::readPayload)
           .hasMessageContaining("version=2");
+    }
+  }
+
+  @Test
+  void writesLargePayloadWithoutBufferingIt() throws IOException {
+    var payload = new byte[4_000_001];
+    new SplittableRandom(1).nextBytes(payload);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    try (var disk = new FileSystemDisk(directory)) {
+      var file = new AtomicFile(disk, "state", 1);
+      // The first call loads classes.
+      file.writePayload(new byte[1]);
+      long initialBytes = threads.getCurrentThreadAllocatedBytes();
+
+      file.writePayload(payload);
+
+      // The disk copies each write, and releases the copies at its early syncs.
+      assertThat(threads.getCurrentThreadAllocatedBytes() - initialBytes)
+          .isLessThan(payload.length + (1L << 20));
+      assertThat(file.readPayload().orElseThrow()).isEqualTo(payload);
     }
   }
 

@@ -23,11 +23,15 @@ final class StateMemory {
           STORED_SEGMENTS,
           new Cost("replication_loaded_ranges", HeapEstimates.LED_RANGE_BYTES),
           new Cost("replication_followed_segments", HeapEstimates.FOLLOWED_SEGMENT_BYTES),
-          new Cost("replication_producers", HeapEstimates.REPLICATED_PRODUCER_BYTES),
+          // All led segments can await their seals at once.
+          new Cost("replication_producers", HeapEstimates.ENCODED_PRODUCER_BYTES),
+          new Cost("replication_led_producer_bytes", 1),
+          new Cost("replication_followed_producer_bytes", 1),
           new Cost("client_connections", HeapEstimates.CONNECTION_BYTES),
           new Cost("native_subscriptions", HeapEstimates.SUBSCRIPTION_BYTES),
           new Cost("kafka_fetched_partitions", HeapEstimates.FETCHED_PARTITION_BYTES),
           SHARD_STATE,
+          new Cost("shard_log_bytes", 1),
           new Cost("group_memory_bytes", 1));
   private static final int SAMPLES_PER_WARNING = 120;
 
