@@ -98,13 +98,16 @@ class RingPlacementTest {
     List<List<Member>> pairs = listPairs.apply(placement);
 
     membership.addMembers(30, 3, 3);
-    assertThat(listPairs.apply(new RingPlacement(membership, membership::getSize)))
-        .isNotEqualTo(pairs);
-    assertThat(listPairs.apply(placement))
-        .zipSatisfy(
-            pairs,
-            (pair, previousPair) ->
-                assertThat(pair.equals(previousPair) || listIds(pair).getLast() >= 300).isTrue());
+    List<List<Member>> ringPairs =
+        listPairs.apply(new RingPlacement(membership, membership::getSize));
+    // Only a ring pair with an added broker replaces an earlier pair.
+    List<List<Member>> expectedPairs =
+        IntStream.range(0, pairs.size())
+            .mapToObj(index ->
+                (listIds(ringPairs.get(index)).getLast() >= 300 ? ringPairs : pairs).get(index))
+            .toList();
+    assertThat(ringPairs).isNotEqualTo(expectedPairs);
+    assertThat(listPairs.apply(placement)).isEqualTo(expectedPairs);
 
     membership.addMembers(30, 3, 3);
     assertThat(listPairs.apply(placement))

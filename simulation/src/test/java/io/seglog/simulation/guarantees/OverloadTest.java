@@ -89,10 +89,24 @@ class OverloadTest {
   /** R3: a full queue answers with a retry delay, and the client's retries then succeed. */
   @Test
   void completesCreationsThatOverflowTheShardQueue() {
-    List<Result<TopicInfo>> results = new ArrayList<>();
     // Each broker's router has the shard's queue limit, so only several brokers surely exceed it.
+    createTopicsAtOnce(/* clientCount= */ 20);
+
+    assertThat(fixture.sumCounter("shard_overload_refusals")).isPositive();
+  }
+
+  @Test
+  void completesCreationsThatOverflowTheQueueOfOneRouter() {
+    createTopicsAtOnce(/* clientCount= */ 1);
+
+    assertThat(fixture.sumCounter("router_overload_refusals")).isPositive();
+  }
+
+  /** Requires that all 1,000 creations succeed. */
+  private void createTopicsAtOnce(int clientCount) {
+    List<Result<TopicInfo>> results = new ArrayList<>();
     List<AdminCore> admins =
-        IntStream.range(0, 20)
+        IntStream.range(0, clientCount)
             .mapToObj(_ -> new AdminCore(fixture.cluster.addClient(Duration.ofMinutes(2))))
             .toList();
     IntStream.range(0, 1000)
@@ -104,6 +118,5 @@ class OverloadTest {
     fixture.waitUntil(() -> results.size() == 1000);
 
     assertThat(results).allMatch(Result::isSuccess);
-    assertThat(fixture.sumCounter("shard_overload_refusals")).isPositive();
   }
 }
