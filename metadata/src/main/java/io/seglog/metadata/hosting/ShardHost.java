@@ -168,6 +168,13 @@ public final class ShardHost {
     return findRunningReplica(shardId).map(ShardReplica::captureLog);
   }
 
+  /** Returns the heap of the log of a shard's running replica, or 0 if there is none. */
+  public long getLogSizeBytes(int shardId) {
+    return findRunningReplica(shardId)
+        .map(replica -> replica.getNode().getLogSizeBytes())
+        .orElse(0L);
+  }
+
   private Optional<ShardReplica<?>> findRunningReplica(int shardId) {
     return replicas.getReplicas().stream()
         .filter(replica -> replica.getShardId() == shardId && replica.findStopReason() == null)

@@ -80,6 +80,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     return Optional.ofNullable(shardsById.get(shardId)).map(HostedShard::getTopics);
   }
 
+  /** Returns the heap of the applied state of a shard's local replica, or 0 if there is none. */
+  public long estimateStateBytes(int shardId) {
+    HostedShard shard = shardsById.get(shardId);
+    return shard == null ? 0 : shard.estimateStateBytes();
+  }
+
   /**
    * Returns whether the shard has a local replica that knows a leader, and so receives its entries.
    */

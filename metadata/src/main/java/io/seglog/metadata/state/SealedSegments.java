@@ -7,6 +7,7 @@ import io.seglog.protocol.message.ReplicaPage;
 import io.seglog.protocol.message.SegmentCursor;
 import io.seglog.protocol.message.SegmentEnds;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -86,7 +87,7 @@ public record SealedSegments(TopicTable topics) {
 
   /** Returns all segments that list {@code storageId}, by replica set. Scans the whole shard. */
   public Map<ReplicaSet, List<SegmentEnds.Entry>> groupSegmentsOnStorage(long storageId) {
-    var segmentsBySet = new LinkedHashMap<ReplicaSet, List<SegmentEnds.Entry>>();
+    var segmentsBySet = new LinkedHashMap<ReplicaSet, PackedSegmentEnds>();
     var setsByPackedSet = new HashMap<Long, ReplicaSet>();
     for (Topic topic : topics.listTopics()) {
       for (int rangeIndex = 0; rangeIndex < topic.getRangeCount(); rangeIndex++) {
@@ -99,17 +100,13 @@ public record SealedSegments(TopicTable topics) {
             var segmentId =
                 new SegmentId(topic.getId().getRangeId(rangeIndex), chain.getEpoch(index));
             segmentsBySet
-                .computeIfAbsent(set, _ -> new ArrayList<>())
-                .add(
-                    SegmentEnds.Entry.newBuilder()
-                        .setSegment(segmentId.toKey())
-                        .setEndOffset(chain.getEndOffset(index))
-                        .build());
+                .computeIfAbsent(set, _ -> new PackedSegmentEnds())
+                .addSegment(segmentId, chain.getEndOffset(index));
           }
         }
       }
     }
-    return segmentsBySet;
+    return Collections.unmodifiableMap(segmentsBySet);
   }
 
   ReplicaPage listReplicas(ListReplicas request, int limit) {

@@ -5,6 +5,7 @@ import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.health.ShardReplicaSets;
 import io.seglog.metadata.hosting.CapturedLog;
 import io.seglog.metadata.hosting.ShardHost;
+import io.seglog.metadata.leader.ShardServer;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -16,7 +17,9 @@ import io.seglog.protocol.message.ShardLogInspection;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.metrics.Metrics;
 import io.seglog.server.Broker;
+import io.seglog.server.BrokerSettings;
 import io.seglog.server.ControlLoop;
 import java.util.HashMap;
 import java.util.Map;
@@ -44,9 +47,15 @@ final class ShardLogInspector {
   /** Spans a few polls of {@link DiskReplacement}. */
   private static final long CONFIRMATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** A replay may use this fraction beyond {@code state.bytes}, so that a full broker can run it. */
+  private static final int REPLAY_RESERVE_DIVISOR = 4;
+
   private record Replay(LogPosition lastPosition, ShardReplicaSets replicaSets) {}
 
   private final ShardHost shardHost;
+  private final ShardServer shardServer;
+  private final Metrics metrics;
+  private final long limitBytes;
   private final EventLoop eventLoop;
   private final Executor worker;
   private final ReplicaClassifier classifier;
@@ -63,7 +72,9 @@ final class ShardLogInspector {
   private final Map<Integer, Set<BrokerIdentity>> holdersByShard = new HashMap<>();
 
   private long lastSlowRequestNanos;
+  private long inspectionCount;
   private boolean replaying;
+  private boolean refusalLogged;
 
   ShardLogInspector(Broker broker, CopyVerifier copyVerifier) {
     this.copyVerifier = copyVerifier;
@@ -71,7 +82,15 @@ final class ShardLogInspector {
     clock = control.environment().clock();
     lastSlowRequestNanos = clock.getNanoTime() - CONFIRMATION_LIFETIME_NANOS;
     shardHost = control.shardHost();
+    shardServer = control.shardServer();
+    metrics = control.environment().metrics();
+    long stateBytes = broker.context().settings().getValue(BrokerSettings.STATE_BYTES);
+    limitBytes = stateBytes + Math.min(stateBytes / REPLAY_RESERVE_DIVISOR, Long.MAX_VALUE - stateBytes);
     eventLoop = broker.getEventLoop();
+    metrics.registerGauge(
+        "shard_cached_replays",
+        "Shards whose segment lists are kept for a disk replacement.",
+        replaysByShard::size);
     worker = broker.context().host().createWorker("shard-log-replay");
     classifier =
         new ReplicaClassifier(
@@ -83,8 +102,13 @@ final class ShardLogInspector {
     if (replaying) {
       // Each replay holds a second copy of a shard's state.
       callback.accept(Result.ofFailure(ErrorCode.OVERLOADED, "a shard's log is being replayed"));
+    } else if (!request.getShardIdsList().stream().allMatch(this::checkReplayMemory)) {
+      // An answer without that shard would leave the decision to a voter with an older log.
+      callback.accept(
+          Result.ofFailure(ErrorCode.OVERLOADED, "state.bytes leaves no memory for a replay"));
     } else {
       replaying = true;
+      long inspectionNumber = ++inspectionCount;
       long startNanos = clock.getNanoTime();
       if (startNanos - lastSlowRequestNanos >= CONFIRMATION_LIFETIME_NANOS) {
         holdersByShard.clear();
@@ -97,8 +121,37 @@ final class ShardLogInspector {
             if (clock.getNanoTime() - startNanos > BrokerCaller.TIMEOUT_NANOS / 2) {
               lastSlowRequestNanos = clock.getNanoTime();
             }
+            eventLoop.schedule(CONFIRMATION_LIFETIME_NANOS, () -> releaseReplays(inspectionNumber));
             callback.accept(result);
           });
+    }
+  }
+
+  /** A replay holds the encoded state, its decoded copy, and what the later commands add. */
+  private boolean checkReplayMemory(int shardId) {
+    long replayBytes =
+        2 * shardServer.estimateStateBytes(shardId) + shardHost.getLogSizeBytes(shardId);
+    long stateBytes = metrics.getValue("state_bytes");
+    boolean fits = stateBytes + replayBytes <= limitBytes;
+    if (!fits && !refusalLogged) {
+      refusalLogged = true;
+      LOG.warn(
+          "cannot replay the log of shardId={}: replayBytes={} and stateBytes={} exceed"
+              + " limitBytes={}, which follows from state.bytes; raise the heap, or run seglog"
+              + " broker declare-lost if the missing disk is lost",
+          shardId,
+          replayBytes,
+          stateBytes,
+          limitBytes);
+    }
+    return fits;
+  }
+
+  /** Frees the segment lists, unless a later inspection has started. */
+  private void releaseReplays(long inspectionNumber) {
+    if (inspectionNumber == inspectionCount) {
+      replaysByShard.clear();
+      holdersByShard.clear();
     }
   }
 

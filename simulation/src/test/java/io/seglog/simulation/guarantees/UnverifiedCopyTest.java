@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.runtime.simulated.SimulatedDisk;
+import io.seglog.server.BrokerSettings;
 import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,39 @@ class UnverifiedCopyTest {
             isVolumeExcludedAfterDeleting(
                 (broker, segmentId) -> (segmentId.computeDigest() & 1) == broker.getId() % 2))
         .isTrue();
+  }
+
+  @Test
+  void keepsVolumeWhileVoterLacksMemoryForReplay() {
+    fixture.appendRecords(100);
+    fixture.runSeconds(30);
+    BrokerIdentity volume = brokers.getFirst().findInstance().orElseThrow().context().identity();
+    brokers.forEach(broker -> broker.getMachine().cutPower());
+    brokers.getFirst().wipeDisk();
+    brokers.forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(1);
+    SimulatedBroker voter = brokers.getLast();
+    var addedBytes = new AtomicLong(2 * voter.getSettings().getValue(BrokerSettings.STATE_BYTES));
+    voter
+        .getMachine()
+        .getProcess()
+        .getMetrics()
+        .registerGauge("shard_state_bytes", "Simulates a small heap.", addedBytes::get);
+
+    fixture.runSeconds(150);
+
+    assertThat(voter.findMembership().orElseThrow().isLost(volume)).isFalse();
+    assertThat(ClusterFixture.getMetric(voter, "shard_cached_replays")).isZero();
+
+    addedBytes.set(0);
+    fixture.runSeconds(30);
+
+    assertThat(ClusterFixture.getMetric(voter, "shard_cached_replays")).isPositive();
+
+    fixture.runSeconds(120);
+
+    assertThat(voter.findMembership().orElseThrow().isLost(volume)).isTrue();
+    assertThat(ClusterFixture.getMetric(voter, "shard_cached_replays")).isZero();
   }
 
   private boolean isVolumeExcludedAfterDeleting(BiPredicate<SimulatedBroker, SegmentId> filter) {
