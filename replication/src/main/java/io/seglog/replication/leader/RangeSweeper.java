@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,10 @@ final class RangeSweeper {
   private record DueRoll(LedRange range, int epoch, boolean quiet) {
     DueRoll(LedRange range) {
       this(range, range.getEpoch(), range.isQuiet());
+    }
+
+    boolean isObsolete() {
+      return range.getEpoch() != epoch || range.getPhase() == LedRange.Phase.ENDED;
     }
   }
 
@@ -81,6 +86,14 @@ final class RangeSweeper {
                 .thenComparing(
                     roll -> roll.range().getRangeId(),
                     RangeId.createShardOrder(context.getLoop().identity().getBrokerId())));
+    context
+        .getLoop()
+        .environment()
+        .metrics()
+        .registerGauge(
+            "replication_planned_age_rolls",
+            "Rolls that are planned for a segment's age limit.",
+            ageRolls::size);
   }
 
   /** Looks for ranges to roll at the next tick. */
@@ -119,6 +132,7 @@ final class RangeSweeper {
     boolean newSecond = context.getTick() % Ticker.TICKS_PER_SECOND == 0;
     decommissionPace.sampleLatency(context.pipeline(), context.getTick());
     if (newSecond) {
+      removeObsoleteAgeRolls();
       probeUnavailableShards();
       decommissionPace.advanceSecond(context.getLoop().membership());
       unsettledSecondsLeft = Math.max(0, unsettledSecondsLeft - 1);
@@ -146,6 +160,17 @@ final class RangeSweeper {
     if (!dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
       nextGroupTick = context.getTick() + GROUP_INTERVAL_TICKS;
       startDueRolls();
+    }
+  }
+
+  /**
+   * While sweeps keep {@code dueRolls} filled, they roll these segments instead. Each entry would
+   * stay until that backlog ends, and keep its range in the heap even after its unloading.
+   */
+  private void removeObsoleteAgeRolls() {
+    if (!ageRolls.isEmpty()
+        && context.getNanoTime() - ageRolls.element().dueNanos() > TimeUnit.SECONDS.toNanos(1)) {
+      ageRolls.removeIf(ageRoll -> ageRoll.roll().isObsolete());
     }
   }
 

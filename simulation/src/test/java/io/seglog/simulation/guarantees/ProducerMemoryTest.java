@@ -98,6 +98,26 @@ class ProducerMemoryTest {
     assertThat(listMetric("replication_followed_producer_bytes")).containsOnly(0L);
   }
 
+  /** Each planned roll keeps its range in the heap, also after the range is unloaded. */
+  @Test
+  void releasesPlannedRollsWhileMoreSegmentsAreDueThanCanRoll() {
+    int rangeCount = 3000;
+    fixture =
+        new ClusterFixture(3, settings -> settings.withValue(BrokerSettings.DATA_LOOP_COUNT, 1));
+    createTopic(rangeCount, Map.of("segment.ms", "2000"));
+    ProducerCore producer = createProducer();
+
+    for (int second = 0; second < 20; second++) {
+      for (int index = 0; index < rangeCount; index++) {
+        sendRecord(producer, index);
+      }
+      fixture.runSeconds(1);
+
+      assertThat(listMetric("replication_planned_age_rolls").stream().mapToLong(count -> count).sum())
+          .isLessThanOrEqualTo(2L * rangeCount);
+    }
+  }
+
   private void createTopic(int rangeCount, Map<String, String> config) {
     fixture.<TopicInfo>requireSuccess(
         callback -> fixture.admin.createTopic(TOPIC, rangeCount, config, callback));
