@@ -41,6 +41,17 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "shard_state_bytes",
             "Estimated heap of the hosted shards.",
             () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
+    // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges' contents.
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "shard_snapshot_reserve_bytes",
+            "Heap reserved for a snapshot of the largest hosted shard.",
+            () ->
+                shardsById.values().stream()
+                    .mapToLong(shard -> shard.getTopics().getRangeMemory().getTotalBytes())
+                    .max()
+                    .orElse(0));
     rpc.getEnvironment()
         .metrics()
         .registerGauge(

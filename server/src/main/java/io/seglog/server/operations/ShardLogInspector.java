@@ -127,10 +127,10 @@ final class ShardLogInspector {
     }
   }
 
-  /** A replay holds the encoded state, its decoded copy, and what the later commands add. */
+  /** A replay holds a copy of the state, and what the later commands add. The reserve for a snapshot covers the encoded state. */
   private boolean checkReplayMemory(int shardId) {
     long replayBytes =
-        2 * shardServer.estimateStateBytes(shardId) + shardHost.getLogSizeBytes(shardId);
+        shardServer.estimateStateBytes(shardId) + shardHost.getLogSizeBytes(shardId);
     long stateBytes = metrics.getValue("state_bytes");
     boolean fits = stateBytes + replayBytes <= limitBytes;
     if (!fits && !refusalLogged) {

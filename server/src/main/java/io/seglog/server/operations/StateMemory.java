@@ -32,6 +32,7 @@ final class StateMemory {
           new Cost("kafka_fetched_partitions", HeapEstimates.FETCHED_PARTITION_BYTES),
           SHARD_STATE,
           new Cost("shard_log_bytes", 1),
+          new Cost("shard_snapshot_reserve_bytes", 1),
           new Cost("group_memory_bytes", 1));
   private static final int SAMPLES_PER_WARNING = 120;
 

@@ -94,6 +94,7 @@ class ProducerMemoryTest {
     // The shard's state holds only the last snapshot, and its log holds all.
     assertThat(listMetric("replication_producers")).containsOnly(0L);
     assertThat(listMetric("state_bytes")).allMatch(bytes -> bytes > sealCount * snapshotBytes);
+    assertThat(listMetric("shard_snapshot_reserve_bytes")).allMatch(bytes -> bytes > snapshotBytes);
     assertThat(listMetric("replication_led_producer_bytes")).containsOnly(0L);
     assertThat(listMetric("replication_followed_producer_bytes")).containsOnly(0L);
   }
