@@ -51,3 +51,11 @@ stalls 20 of 41 topics, which is K27.
   earlier commit exceeds it too. A second model-run review rejected the next limit, 2.25 for the mean, as a replacement: it allows five times the measured excess. The original case was right, and runs again beside the expected failure.
 - That review accepted the eight start times of the slow link in `QuotaOutageTest`: the first is the old case, and each has the old limit of 236 records. At seeds 1 to 4, 22 of 32 runs exceeded it, with up to 424.
   Without the shard leader's delay, none of 16 did.
+
+A further model-run review, by a reader that made none of these changes:
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 7f0e3b4f | `OverloadTest` sends its 1,000 creations from twenty clients instead of one | **Lost a case; restored** as `completesCreationsThatOverflowTheQueueOfOneRouter`, with the original load. It requires refusals by the router, which the original did not check. |
+| 39eb1c41 | `FullShardTest.reportsRefusedAppendsInHealth` uses one shard of 64 KiB instead of five that share 192 KiB | **As strict.** The refusal in the old layout was the bug that the commit fixed. `exceedsShareOnlyWhileFollowerHasMemory` checks the report in that layout. Both also require the setting's name, the gauge and the recovery, and the setup now fails on any refused append. |
+| 832f7176 | `RingPlacementTest.keepsPairWhileFewBrokersJoin` permits a change to a pair with an added broker | **The old test was wrong, and the new one too weak; tightened.** It let all 12 pairs change, to any pair with an added broker. It now requires each pair exactly: the ring's if that names an added broker, which 3 do, and otherwise the old one. |

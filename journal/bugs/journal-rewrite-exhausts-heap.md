@@ -13,6 +13,8 @@ its growing buffer reached 8 MB for at most 6 MB of data, beside 3.6 MB of captu
 **Fix:** Blocks are streamed through a buffer of 256 KiB. `RewritingFile` syncs at 1/64 of the heap, from 1 to 8 MiB. A snapshot uses buffers of one
 size and releases each encoded record. A follower releases its state before it decodes a snapshot. No format changes.
 
+A model-run review of partial writes, checksums, buffer reuse and repeated calls of the snapshot encoder found no error in this change.
+
 **Failed attempts:** None.
 
 **Cost:** A block is serialized twice, first for its checksum. Below 512 MiB of heap, large files take more fsyncs.

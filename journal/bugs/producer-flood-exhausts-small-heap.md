@@ -1,14 +1,31 @@
-# Many new producers on thousands of ranges exhaust a small heap
+# Many new producers on thousands of ranges exhausted a small heap
 
-**Status:** open; not traced.
+**Status:** fixed.
 
 **Found by:** the model-run check of the capacity fixes.
 
-**Symptom:** With new topics of 300 ranges, `segment.ms=2000` and 16 producers each, all three brokers of 96 MiB exited with `OutOfMemoryError`, also at 231b74e8.
-At 256 MiB, a broker exited in 4 of 6 runs with `RewritingFile`, and in none of 3 at 231b74e8.
+**Symptom:** With new topics of 300 ranges, `segment.ms=2000` and 16 producers each, brokers of 96 MiB (48 MiB of heap) exited with `OutOfMemoryError` (LIM-4).
+With eight such topics at a time, all three did within 20 s, also after the fix of [the journal rewrite](journal-rewrite-exhausts-heap.md).
 
-**Cause:** Possibly that of [the journal rewrite](journal-rewrite-exhausts-heap.md): with its fix, 3 runs at 256 MiB had no exit. 96 MiB was not run again.
+**Cause:** Six kinds of memory escaped admission. Each heap dump after a partial fix showed the next.
 
-**Failed attempts:** Without the followers' producer checkpoints, 2 of those 6 runs, brokers still exited.
+| Memory | Measured |
+|---|---|
+| Each second, the count of producers was reset to that of the ranges' last visits, which dropped the latest admissions. | 46,688 producers at a limit of 32,768 |
+| Followers' tables were estimated from the leader's count, at 320 bytes for all three replicas. | 444 bytes; 19 MB against an estimate of 14 MB |
+| Checkpoints and waiting seals encode all tables at once, and a checkpoint was copied twice more for its write. | 3.7 MB, 2 MB, and 2.8 MB per copy |
+| Raft logs, and the snapshot that replaces one | 4 MB; with one shard, also a copy of its producer state |
+| During a backlog of rolls, sweeps starved the queue of age rolls. Its obsolete entries kept unloaded ranges. | 6 MB in 5,345 ranges |
+| A full broker's reserve of ranges kept adding stored replicas and shard state, whose separate limits add up to more than the heap. | @RESERVE@ |
 
-**Test:** None; it needs a real heap.
+**Fix:** Tables report each change to a `ProducerUsage`, on leaders and followers, which also reserves their encoded copies. `AtomicFile` streams its payload.
+`StateMemory` counts the logs and one snapshot, and takes no segments once the persistent state exceeds `state.bytes` by a reserve. `RangeSweeper` drops obsolete rolls. No format changes.
+
+**Failed attempts:** Without the followers' producer checkpoints, brokers still exited. With exact tables and logs alone, they exited after 20 s; with streamed checkpoints too, one
+did after 90 s. With one shard, one exited until the snapshot was reserved. Idle ranges were suspected of keeping their producer snapshots, but do not.
+
+**Cost:** A broker is full earlier: 16 producers per range count about 640 bytes each on three replicas, instead of 320. Beyond the reserve, existing ranges get no new segment until
+memory is freed. A leader still admits producers by its own memory only, so a follower with a much smaller heap is not protected from them.
+
+**Test:** The four cases of `ProducerMemoryTest`, `LeaderMemoryTest.opensNoSegmentWhilePersistentStateExceedsItsReserve` and `AtomicFileTest.writesLargePayloadWithoutBufferingIt`
+fail without their fixes. @RUNS@

@@ -41,7 +41,8 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "shard_state_bytes",
             "Estimated heap of the hosted shards.",
             () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
-    // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges' contents.
+    // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges'
+    // contents.
     rpc.getEnvironment()
         .metrics()
         .registerGauge(

@@ -190,7 +190,8 @@ final class AppendAdmission {
 
   /** Returns whether a new producer of this range would be refused. */
   boolean isAtProducerLimit(ProducerTable producers) {
-    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount) || isAtRangeLimit(producers);
+    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount)
+        || isAtRangeLimit(producers);
   }
 
   /** Returns whether the eviction of idle producers may soon decide the admission of a new one. */

@@ -47,7 +47,9 @@ final class ShardLogInspector {
   /** Spans a few polls of {@link DiskReplacement}. */
   private static final long CONFIRMATION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  /** A replay may use this fraction beyond {@code state.bytes}, so that a full broker can run it. */
+  /**
+   * A replay may use this fraction beyond {@code state.bytes}, so that a full broker can run it.
+   */
   private static final int REPLAY_RESERVE_DIVISOR = 4;
 
   private record Replay(LogPosition lastPosition, ShardReplicaSets replicaSets) {}
@@ -85,7 +87,8 @@ final class ShardLogInspector {
     shardServer = control.shardServer();
     metrics = control.environment().metrics();
     long stateBytes = broker.context().settings().getValue(BrokerSettings.STATE_BYTES);
-    limitBytes = stateBytes + Math.min(stateBytes / REPLAY_RESERVE_DIVISOR, Long.MAX_VALUE - stateBytes);
+    limitBytes =
+        stateBytes + Math.min(stateBytes / REPLAY_RESERVE_DIVISOR, Long.MAX_VALUE - stateBytes);
     eventLoop = broker.getEventLoop();
     metrics.registerGauge(
         "shard_cached_replays",
@@ -127,10 +130,12 @@ final class ShardLogInspector {
     }
   }
 
-  /** A replay holds a copy of the state, and what the later commands add. The reserve for a snapshot covers the encoded state. */
+  /**
+   * A replay holds a copy of the state, and what the later commands add. The reserve for a snapshot
+   * covers the encoded state.
+   */
   private boolean checkReplayMemory(int shardId) {
-    long replayBytes =
-        shardServer.estimateStateBytes(shardId) + shardHost.getLogSizeBytes(shardId);
+    long replayBytes = shardServer.estimateStateBytes(shardId) + shardHost.getLogSizeBytes(shardId);
     long stateBytes = metrics.getValue("state_bytes");
     boolean fits = stateBytes + replayBytes <= limitBytes;
     if (!fits && !refusalLogged) {

@@ -18,9 +18,17 @@ final class StateMemory {
 
   private static final Cost STORED_SEGMENTS = new Cost("storage_state_bytes", 1);
   private static final Cost SHARD_STATE = new Cost("shard_state_bytes", 1);
-  private static final List<Cost> COSTS =
+
+  /** State that only retention, a trim or a delete frees. Each new segment adds to it. */
+  private static final List<Cost> PERSISTENT_COSTS =
       List.of(
           STORED_SEGMENTS,
+          SHARD_STATE,
+          new Cost("shard_log_bytes", 1),
+          new Cost("shard_snapshot_reserve_bytes", 1));
+
+  private static final List<Cost> TRANSIENT_COSTS =
+      List.of(
           new Cost("replication_loaded_ranges", HeapEstimates.LED_RANGE_BYTES),
           new Cost("replication_followed_segments", HeapEstimates.FOLLOWED_SEGMENT_BYTES),
           // All led segments can await their seals at once.
@@ -30,10 +38,11 @@ final class StateMemory {
           new Cost("client_connections", HeapEstimates.CONNECTION_BYTES),
           new Cost("native_subscriptions", HeapEstimates.SUBSCRIPTION_BYTES),
           new Cost("kafka_fetched_partitions", HeapEstimates.FETCHED_PARTITION_BYTES),
-          SHARD_STATE,
-          new Cost("shard_log_bytes", 1),
-          new Cost("shard_snapshot_reserve_bytes", 1),
           new Cost("group_memory_bytes", 1));
+
+  /** Classes and buffers that no gauge counts, which matter only in a small heap. */
+  private static final long FIXED_HEAP_BYTES = 12 << 20;
+
   private static final int SAMPLES_PER_WARNING = 120;
 
   /** Covers several retries of a refused client. */
@@ -59,6 +68,10 @@ final class StateMemory {
 
   private final Metrics metrics;
   private final long limitBytes;
+
+  /** Existing ranges may raise the persistent state by this much beyond {@code state.bytes}. */
+  private final long segmentReserveBytes;
+
   private final RecentRefusals producerRefusals =
       new RecentRefusals("replication_throttled_producers");
   private final RecentRefusals rangeRefusals = new RecentRefusals("replication_refused_ranges");
@@ -67,6 +80,7 @@ final class StateMemory {
   StateMemory(Metrics metrics, long limitBytes) {
     this.metrics = metrics;
     this.limitBytes = limitBytes;
+    segmentReserveBytes = Math.max(limitBytes / 16, limitBytes / 4 - FIXED_HEAP_BYTES);
     metrics.registerGauge(
         "state_bytes", "Estimated heap that counts toward state.bytes.", this::estimateTotalBytes);
   }
@@ -99,7 +113,8 @@ final class StateMemory {
    * Stored segments cannot be unloaded, so at this limit the broker acts as if its disk were full.
    */
   boolean isAtSegmentLimit() {
-    return isAtLimit(STORED_SEGMENTS);
+    return isAtLimit(STORED_SEGMENTS)
+        || sumBytes(PERSISTENT_COSTS) - limitBytes >= segmentReserveBytes;
   }
 
   /**
@@ -115,7 +130,11 @@ final class StateMemory {
   }
 
   private long estimateTotalBytes() {
-    return COSTS.stream().mapToLong(this::estimateBytes).sum();
+    return sumBytes(PERSISTENT_COSTS) + sumBytes(TRANSIENT_COSTS);
+  }
+
+  private long sumBytes(List<Cost> costs) {
+    return costs.stream().mapToLong(this::estimateBytes).sum();
   }
 
   private long estimateBytes(Cost cost) {

@@ -86,6 +86,35 @@ class LeaderMemoryTest {
     fixture.createTopic("later");
   }
 
+  /** Stored replicas and shard state are each below their own limit. */
+  @Test
+  void opensNoSegmentWhilePersistentStateExceedsItsReserve() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.<TopicInfo>requireSuccess(done -> fixture.admin.createTopic(TOPIC, 1, Map.of(), done));
+    var addedBytes = new AtomicLong();
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      addedBytes.set(broker.getSettings().getValue(BrokerSettings.STATE_BYTES) / 8 * 5);
+      for (String name : List.of("storage_state_bytes", "shard_state_bytes")) {
+        broker
+            .getMachine()
+            .getProcess()
+            .getMetrics()
+            .registerGauge(name, "Simulates a small heap.", addedBytes::get);
+      }
+    }
+    fixture.runSeconds(3);
+
+    assertThat(RangeAppender.tryAppendToEachRange(fixture, TOPIC, 1, 10)).hasSize(1);
+    assertThat(fixture.getHealth().getProblemsList())
+        .anyMatch(problem -> problem.getDescription().contains("state.bytes"));
+
+    // The brokers are still full, but within the reserve.
+    addedBytes.set(addedBytes.get() / 5 * 4);
+    fixture.runSeconds(3);
+
+    RangeAppender.appendToEachRange(fixture, TOPIC, 1, 10);
+  }
+
   private static long sumMetric(List<SimulatedBroker> brokers, String name) {
     return brokers.stream().mapToLong(broker -> ClusterFixture.getMetric(broker, name)).sum();
   }

@@ -114,7 +114,8 @@ class ProducerMemoryTest {
       }
       fixture.runSeconds(1);
 
-      assertThat(listMetric("replication_planned_age_rolls").stream().mapToLong(count -> count).sum())
+      assertThat(
+              listMetric("replication_planned_age_rolls").stream().mapToLong(count -> count).sum())
           .isLessThanOrEqualTo(2L * rangeCount);
     }
   }
