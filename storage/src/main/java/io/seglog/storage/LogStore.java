@@ -107,6 +107,10 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
         "Estimated heap of the stored replicas, their spans and the data files.",
         inventory::estimateHeapBytes);
     metrics.registerGauge(
+        "storage_checkpoint_reserve_bytes",
+        "Heap reserved for the next checkpoint of the changed replicas.",
+        inventory::estimateCheckpointBytes);
+    metrics.registerGauge(
         "storage_cache_bytes", "Memory of the tail caches.", cache::getAllocatedBytes);
   }
 

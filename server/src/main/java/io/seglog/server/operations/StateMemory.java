@@ -23,6 +23,7 @@ final class StateMemory {
   private static final List<Cost> PERSISTENT_COSTS =
       List.of(
           STORED_SEGMENTS,
+          new Cost("storage_checkpoint_reserve_bytes", 1),
           SHARD_STATE,
           new Cost("shard_log_bytes", 1),
           new Cost("shard_snapshot_reserve_bytes", 1));

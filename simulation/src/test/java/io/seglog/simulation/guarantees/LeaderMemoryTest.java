@@ -3,6 +3,7 @@ package io.seglog.simulation.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
@@ -84,6 +85,27 @@ class LeaderMemoryTest {
     stateBytes.set(0);
     fixture.runSeconds(3);
     fixture.createTopic("later");
+  }
+
+  @Test
+  void reservesMemoryForCheckpointOfNewReplicas() {
+    int rangeCount = 200;
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.<TopicInfo>requireSuccess(
+        done -> fixture.admin.createTopic(TOPIC, rangeCount, Map.of("segment.ms", "1000"), done));
+
+    RangeAppender.appendToEachRange(fixture, TOPIC, rangeCount, 10);
+    fixture.runSeconds(60);
+
+    // No range is loaded any more. A checkpoint takes as much per replica as the store itself.
+    List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
+    assertThat(sumMetric(brokers, "state_bytes"))
+        .isGreaterThan(sumMetric(brokers, "storage_state_bytes") + 3L * rangeCount * 512);
+
+    fixture.<Empty>requireSuccess(done -> fixture.admin.deleteTopic(TOPIC, done));
+    fixture.runSeconds(60);
+
+    assertThat(sumMetric(brokers, "storage_checkpoint_reserve_bytes")).isZero();
   }
 
   /** Stored replicas and shard state are each below their own limit. */

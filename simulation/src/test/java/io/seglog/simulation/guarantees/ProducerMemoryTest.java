@@ -68,7 +68,8 @@ class ProducerMemoryTest {
 
     appendWithNewProducers(producerCount);
 
-    assertThat(listMetric("state_bytes")).allMatch(bytes -> bytes > producerCount * ENTRY_BYTES);
+    assertThat(listMetric("state_bytes"))
+        .allMatch(bytes -> bytes > (long) producerCount * ENTRY_BYTES);
 
     deleteTopic();
 
@@ -81,7 +82,7 @@ class ProducerMemoryTest {
   void countsSnapshotsInRaftLogs() {
     int producerCount = 500;
     int sealCount = 10;
-    long snapshotBytes = producerCount * MIN_ENCODED_ENTRY_BYTES;
+    long snapshotBytes = (long) producerCount * MIN_ENCODED_ENTRY_BYTES;
     fixture = new ClusterFixture(3, settings -> settings);
     createTopic(1, Map.of("segment.ms", "1000"));
     appendWithNewProducers(producerCount);

@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Inventory {
   // The measured heap of a replica without its spans, and of a data file.
   private static final int REPLICA_HEAP_BYTES = 512;
+
+  /** A checkpoint holds a replica's state, its encoded entry, and that entry in the root. */
+  private static final int CHANGED_REPLICA_HEAP_BYTES = 512;
+
   private static final int FILE_HEAP_BYTES = 176;
 
   public final DataFiles files;
@@ -107,6 +111,13 @@ public final class Inventory {
     return (long) replicasByNumber.size() * REPLICA_HEAP_BYTES
         + (long) files.getFiles().size() * FILE_HEAP_BYTES
         + checkpointedSpanBytes;
+  }
+
+  /** Returns the heap that the next checkpoint needs while it is written. */
+  public long estimateCheckpointBytes() {
+    // A deleted replica stays changed, but has no entry.
+    return (long) Math.min(getChangedReplicaCount(), replicasByNumber.size())
+        * CHANGED_REPLICA_HEAP_BYTES;
   }
 
   /** Accounts for batches with offsets [baseOffset, endOffset) that were added to a log file. */
