@@ -6,34 +6,37 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
-- Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did.
+- Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did. Two more checks saw the same with librdkafka 2.0.2.
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
-- Read: a stale copy of a group without topics can restore departed members.
-- Read: the unclean seal of an active segment ignores the second copy that an interrupted recovery left on an unlisted broker.
-- Seen: a sealed segment with the same batch damaged on three live replicas stays unreadable, and status names no range. By reading, `seal-unclean` skips it.
+- Read: a copy of a group without topics restores departed members until their sessions time out, if the coordinator crashes before it has discarded that copy, or if the broker that saw them depart does not answer.
+- Read: a voter whose replay of a log throws leaves that shard out of its answer, so an older log can decide a disk replacement.
+- Seen once: a decommission failed as cancelled after its target was restored from an active broker's backup.
 - Read: a trim between a group's default offset and its first fetch triggers `auto.offset.reset`. Old sarama can be removed if a member with its client id joins just after its refused commit.
 - Read: a possibly stored forwarded `acks=0` batch can be dropped after 30 s at a range that is full of producers. A stop may not await a batch that waits behind forwarded ones beyond its timeout.
 - Seen twice, and not traced: six restarts gave librdkafka with `acks=0` 10 and 6 inversions, against 2 and 4 at 231b74e8.
-- Read: a stale `groups.hints` can restore departed Connect members. A resumed coordinator may answer a KIP-848 join with `UNRELEASED_INSTANCE_ID`.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
 - Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
 - Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
-- Read: the check of the sender of `seal-unclean` has no test.
-- Read: in a shard outage, `QuotaEstimate` may count a recovered segment twice.
 - Read: a delayed KafkaJS send may create a deleted topic again.
 - Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
 
 ## Possible outage
 
+- Seen twice: the leader of a kafka-python 2.3 group stayed without its assignment after a recreation or a full restart. By its source, it never completes a join that a metadata change starts and that outlasts the poll.
+- Seen once each on busy CPUs, and not traced: a Streams restore stalled for 18 s until a killed broker returned; Java 2.8 with `client.rack` threw a `NullPointerException`; two groups stalled for 90 s during continuous faults.
+- Seen once: after a renewed certificate's predecessor had expired, adding a user closed 22 sessions. No append failed.
+- Seen: a backup with `rsync`, but without `--delete`, that spans a restore is refused with the advice to restore into an empty directory.
+- Read: `LogFetcher` does not attach a fragment that ends in a lower term than the voter's own stale branch.
+- Read: `QuotaMonitor` counts a member as having answered if it was dead at a measurement's start and is alive at its end. 118 timings of a healing partition showed no effect.
+- Read: a leader admits producers by its own memory only, so it can exhaust a follower with a much smaller heap. Deleted replicas stay in the store's list of changes, uncounted, until its next checkpoint.
 - Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements. Four restarts and two decommissions with `Retry.Max=100` did not repeat it.
 - Seen: a librdkafka reader with `client.rack` stalled for about 60 s in two rolling upgrades. `rack-librdkafka-pinned-to-old-leader` is a likely cause.
 - Seen once: on one core, a search by time timed out after `kill_all` in `bin/fault-suite --seed 1 --workloads 2 --brokers 6`. Appends were out for 59 s.
 - Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.
 - Seen twice: a drain of an upgraded cluster made all eight KafkaJS groups join again.
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
-- Read: `LogFetcher` might replace the only intact copy of an entry with a stale branch of a higher term, which would leave the shard down.
-- Seen: with two of four hosts silent, `declare-lost` reports a timeout instead of the advice to add brokers. In a shard outage, kafka-python 2.3's `describe_topics` raised "31 is not a valid ACLOperation".
+- Seen: in a shard outage, kafka-python 2.3's `describe_topics` raised "31 is not a valid ACLOperation".
 - Read: an expired call can close the Raft connection to a broker that accepts no new ones.
 - Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2; one duplicate of idempotent KafkaJS at a kill.
 - Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.
@@ -41,8 +44,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
-- Read: `ShardLogInspector` keeps the segment lists that it has replayed.
-- Seen once: `broker decommission` directly after `cluster add` got `UNKNOWN_BROKER`, probably from a broker that had not yet heard of the added one.
 - Seen on a busy host: `bin/check-group-moves` skipped no record, but had three results outside its limits. A native group lost its members when brokers were added, sarama paused for 1,011 ms, and kafka-python repeated two records.
 - Seen: just after a recreation, OffsetFetch returns no offset for a few seconds. No record was skipped.
 - Read: an fsync that waits for space blocks the worker that may also run the deletions.
