@@ -1,6 +1,7 @@
 # A graceful restart of its coordinator rebalances a KafkaJS group
 
-**Status:** fixed for a restart, a drain and an added broker. A decommission, or a stop that outlasts the client's retries, still rebalances the group: KafkaJS
+**Status:** fixed for the coordinator's move in a restart, a drain or with an added broker. Those events also move leaders, and KafkaJS still joins again when
+one of its partitions moves: see [kafka-kafkajs-leader-change-skips-records.md](kafka-kafkajs-leader-change-skips-records.md). A decommission, or a stop that outlasts the client's retries, still rebalances the group: KafkaJS
 looks for a coordinator only when it joins, so no response can move a member otherwise.
 
 **Found by:** the model-run kafka check.

@@ -110,6 +110,7 @@ public final class ClassicMembership {
         request.groupInstanceId() != null
             && request.memberId().isEmpty()
             && ClassicPayloads.hasPendingRevocation(group.getStateMachine().describeClassicGroup());
+    recordLostPositions(request.memberId(), subscription);
     group.getStateMachine().applyClassicJoin(client, request, future);
     if (restartsDuringRevocation
         && future.isDone()
@@ -300,6 +301,44 @@ public final class ClassicMembership {
     }
     if (ClassicPayloads.hasPendingRevocation(classicGroup)) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception("a classic member is revoking ranges");
+    }
+  }
+
+  /**
+   * A member that joins a stable group again with the same topics can make every member drop its
+   * positions. KafkaJS does that after each leader change. The rebalance for a new member does not
+   * count, and neither does its second, cooperative phase.
+   */
+  private void recordLostPositions(String memberId, Subscription subscription) {
+    if (subscription.topics().isEmpty()
+        || !subscription.topics().equals(group.getMembers().getSubscription(memberId).topics())
+        || !group.getStateMachine().isStableClassicGroup()) {
+      return;
+    }
+    var classicGroup = group.getStateMachine().describeClassicGroup();
+    if (ClassicPayloads.hasPendingRevocation(classicGroup)) {
+      return;
+    }
+    for (var member : classicGroup.members()) {
+      GroupMembers.MemberState state = group.getMembers().getMember(member.memberId());
+      for (var assignment :
+          ClassicPayloads.readAssignment(classicGroup.protocolType(), member.memberAssignment())) {
+        if (state.hasClassicAssignment && !state.withheldTopics.contains(assignment.getTopic())) {
+          group
+              .getTopics()
+              .findTopic(assignment.getTopic())
+              .ifPresent(topic ->
+                  topic.getEmptyRanges().recordLostPositions(assignment.getRangeIndexesList()));
+        }
+      }
+    }
+  }
+
+  /** A copy has the empty ranges of a topic only once a member has received its assignment. */
+  private void requestCopyForFirstReader(String memberId) {
+    GroupMembers members = group.getMembers();
+    if (!members.getSubscription(memberId).topics().stream().allMatch(members::hasKafkaReader)) {
+      group.requestCopyUpdate();
     }
   }
 
@@ -528,6 +567,7 @@ public final class ClassicMembership {
                 var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
                 releaseDeletedTopics(member, withheldTopics);
                 member.withheldTopics = withheldTopics;
+                requestCopyForFirstReader(memberId);
                 member.hasClassicAssignment = true;
                 callback.accept(
                     response.setAssignment(

@@ -8,9 +8,11 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +20,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ranges of one topic that had no record while a group subscribed to it. Each {@code
  * auto.offset.reset} gives the same position in such a range, so the coordinator can restore that
- * position if a shard outage takes the range from a member that has not committed it.
+ * position if a member loses the range before it has committed it. Until such a loss no position is
+ * returned, because a member with {@code none} must fail at its first start.
  */
 final class EmptyRanges {
   private final ShardAccess shards;
+
+  /** Runs when the last pending check has completed. */
+  private final Runnable checkListener;
 
   /** As {@link EmptyRangesSnapshot#getPositionsList}. */
   private final Map<Integer, CommittedOffset> positionsByIndex = new TreeMap<>();
 
   /** For how many ticks each position's range has had a segment. */
   private final Map<Integer, Integer> tickCountsByIndex = new HashMap<>();
+
+  /** As {@link EmptyRangesSnapshot#getLostPositionIndexesList}. Each of them has a position. */
+  private final Set<Integer> lostPositionIndexes = new TreeSet<>();
 
   private final NavigableSet<Integer> uncheckedIndexes = new TreeSet<>();
   private TopicKey topicId = TopicKey.getDefaultInstance();
@@ -36,8 +45,9 @@ final class EmptyRanges {
   private boolean wasWithheld;
   private boolean isReadInFlight;
 
-  EmptyRanges(ShardAccess shards) {
+  EmptyRanges(ShardAccess shards, Runnable checkListener) {
     this.shards = shards;
+    this.checkListener = checkListener;
   }
 
   /** Returns the range count at the last check of new ranges. */
@@ -77,6 +87,7 @@ final class EmptyRanges {
     if (positionsByIndex
         .keySet()
         .removeIf(index -> tickCountsByIndex.remove(index, maxTickCount))) {
+      lostPositionIndexes.retainAll(positionsByIndex.keySet());
       cachedSnapshot = null;
     }
     checkNextRange();
@@ -87,12 +98,39 @@ final class EmptyRanges {
     cachedSnapshot = null;
   }
 
-  /** Returns the offsets by range index, or none unless the topic has been withheld. */
+  void recordCoordinatorCrash() {
+    recordLostPositions(positionsByIndex.keySet());
+  }
+
+  void recordLostPositions(Collection<Integer> indexes) {
+    if (lostPositionIndexes.addAll(
+        indexes.stream().filter(positionsByIndex::containsKey).toList())) {
+      cachedSnapshot = null;
+    }
+  }
+
+  /**
+   * Makes the next members apply {@code auto.offset.reset}, and forgets the ranges that have a
+   * segment. It has no effect after a shard outage, in which running members can leave the group.
+   */
+  void recordEmptyGroup() {
+    if (!wasWithheld && !(lostPositionIndexes.isEmpty() && tickCountsByIndex.isEmpty())) {
+      lostPositionIndexes.clear();
+      positionsByIndex.keySet().removeAll(tickCountsByIndex.keySet());
+      tickCountsByIndex.clear();
+      cachedSnapshot = null;
+    }
+  }
+
+  /** Returns the offsets of the ranges whose owners may have lost their positions, by index. */
   Map<Integer, Long> getResumeOffsets(TopicKey currentTopicId) {
     var offsetsByIndex = new TreeMap<Integer, Long>();
-    if (wasWithheld && topicId.equals(currentTopicId)) {
-      positionsByIndex.forEach(
-          (index, position) -> offsetsByIndex.put(index, position.getOffset()));
+    if (topicId.equals(currentTopicId)) {
+      positionsByIndex.forEach((index, position) -> {
+        if (wasWithheld || lostPositionIndexes.contains(index)) {
+          offsetsByIndex.put(index, position.getOffset());
+        }
+      });
     }
     return offsetsByIndex;
   }
@@ -105,6 +143,7 @@ final class EmptyRanges {
               .setRangeCount(rangeCount)
               .addAllPositions(positionsByIndex.values())
               .setWasWithheld(wasWithheld)
+              .addAllLostPositionIndexes(lostPositionIndexes)
               .build();
     }
     return cachedSnapshot;
@@ -117,6 +156,8 @@ final class EmptyRanges {
     positionsByIndex.clear();
     tickCountsByIndex.clear();
     uncheckedIndexes.clear();
+    lostPositionIndexes.clear();
+    lostPositionIndexes.addAll(snapshot.getLostPositionIndexesList());
     snapshot.getPositionsList().forEach(this::storePosition);
     cachedSnapshot = snapshot;
   }
@@ -139,6 +180,9 @@ final class EmptyRanges {
             uncheckedIndexes.add(range.getIndex());
           } else {
             recordRange(range.getIndex(), result.getValue());
+            if (uncheckedIndexes.isEmpty()) {
+              checkListener.run();
+            }
             checkNextRange();
           }
         });

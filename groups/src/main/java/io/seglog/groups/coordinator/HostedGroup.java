@@ -251,8 +251,13 @@ public final class HostedGroup implements GroupStateMachine.Owner {
    * be stale, so its members cannot commit until they have joined again.
    */
   void restoreCopy(GroupSnapshot copy, Runnable callback) {
-    copy.getTopicsList()
-        .forEach(topic -> topics.trackTopic(topic.getName()).restoreReadState(topic));
+    for (TopicSnapshot snapshot : copy.getTopicsList()) {
+      TrackedTopic topic = topics.trackTopic(snapshot.getName());
+      topic.restoreReadState(snapshot);
+      if (snapshot.hasReadTopicId()) {
+        topic.getEmptyRanges().recordCoordinatorCrash();
+      }
+    }
     if (!copy.hasStateMachine()) {
       callback.run();
       return;

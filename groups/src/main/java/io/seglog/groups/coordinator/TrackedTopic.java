@@ -136,7 +136,7 @@ final class TrackedTopic {
     this.group = group;
     this.name = name;
     rejoinTimer = new RejoinTimer(context, this::storeMemberPresence);
-    emptyRanges = new EmptyRanges(context.shards());
+    emptyRanges = new EmptyRanges(context.shards(), this::publishEmptyRanges);
     memory = group.getMemory().openChild(BASE_SIZE_BYTES);
   }
 
@@ -405,7 +405,11 @@ final class TrackedTopic {
   /** Stores whether the group may have members, for the next coordinator. */
   void storeMemberPresence() {
     if (openTopic != null) {
-      openTopic.session().setHasMembers(group.isActive() || awaitsEarlierMembers());
+      boolean mayHaveMembers = group.isActive() || awaitsEarlierMembers();
+      openTopic.session().setHasMembers(mayHaveMembers);
+      if (!mayHaveMembers && failure == null) {
+        emptyRanges.recordEmptyGroup();
+      }
     }
   }
 
@@ -577,6 +581,12 @@ final class TrackedTopic {
     }
   }
 
+  private void publishEmptyRanges() {
+    storeMemberPresence(); // A range may have received its first records after the last member
+    // left.
+    group.requestCopyUpdate();
+  }
+
   private boolean needsEmptyRanges(OpenTopic current) {
     return current.session().getCommittedRangeCount() < current.topic().partitionCount()
         && group.getMembers().hasKafkaMember();
@@ -657,6 +667,8 @@ final class TrackedTopic {
     sessionConfirmedAtNanos = sessionOpenedAtNanos;
     if (session.hasMembers()) {
       rejoinTimer.start(context.rejoinTimeoutNanos());
+    } else {
+      emptyRanges.recordEmptyGroup(); // A restored copy was stale.
     }
   }
 
