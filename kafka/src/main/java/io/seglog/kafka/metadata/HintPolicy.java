@@ -2,7 +2,6 @@ package io.seglog.kafka.metadata;
 
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -19,9 +18,6 @@ record HintPolicy(
   private static final int FIRST_ROUTE_RETAINING_VERSION = 13;
 
   private static final int KAFKAJS_VERSION = 6;
-
-  /** Identifies a connection's first request that is not for all topics. */
-  private record FirstNamedRequest(int correlationId) {}
 
   /** The entries of an unavailable topic whose last routes are known. */
   enum Format {
@@ -41,21 +37,7 @@ record HintPolicy(
      * KafkaJS discards a response that has any error, including its healthy topics. A partition
      * without a leader therefore has only the leader id -1.
      */
-    ROUTES_ONLY,
-
-    /**
-     * {@link #ROUTES_ONLY} if each partition has a leader, else {@link #ERROR_AND_MARKED_ROUTES}. A
-     * KafkaJS consumer does not refresh its metadata for the leader id -1, so it would not read
-     * that partition for up to 5 minutes after the outage.
-     */
-    ROUTES_ONLY_IF_COMPLETE;
-
-    Format resolveFormat(BooleanSupplier hasAllLeaders) {
-      if (this != ROUTES_ONLY_IF_COMPLETE) {
-        return this;
-      }
-      return hasAllLeaders.getAsBoolean() ? ROUTES_ONLY : ERROR_AND_MARKED_ROUTES;
-    }
+    ROUTES_ONLY;
 
     void setPartitionError(MetadataResponsePartition partition) {
       if (this == ROUTES_ONLY) {
@@ -66,11 +48,11 @@ record HintPolicy(
     }
   }
 
-  Format selectFormat(KafkaCall<MetadataRequest> call, int topicCount) {
+  Format selectFormat(MetadataRequest request, int topicCount) {
     return switch (connection.getClientLibrary()) {
       case JAVA -> Format.ERROR_AND_ROUTES;
-      case LIBRDKAFKA -> selectLibrdkafkaFormat(call.getRequest(), topicCount);
-      case SARAMA, OTHER -> selectGenericFormat(call, topicCount);
+      case LIBRDKAFKA -> selectLibrdkafkaFormat(request, topicCount);
+      case SARAMA, OTHER -> selectGenericFormat(request, topicCount);
     };
   }
 
@@ -82,21 +64,6 @@ record HintPolicy(
     return call.getVersion() == KAFKAJS_VERSION
         && connection.hasKafkaJsHandshake()
         && call.getHeader().correlationId() == firstCorrelationId;
-  }
-
-  /**
-   * Returns whether {@code call} may precede the first send of a KafkaJS producer. A later refresh
-   * can follow a failed send. It keeps its error, because the retry of that send can omit records.
-   */
-  private boolean isFirstKafkaJsRouteRequest(KafkaCall<MetadataRequest> call) {
-    int correlationId = call.getHeader().correlationId();
-    return call.getVersion() == KAFKAJS_VERSION
-        && (connection.hasKafkaJsHandshake() || connection.hasUsedApi(ApiKeys.INIT_PRODUCER_ID))
-        && !connection.hasUsedApi(ApiKeys.PRODUCE)
-        && connection
-                .getState(FirstNamedRequest.class, _ -> new FirstNamedRequest(correlationId))
-                .correlationId()
-            == correlationId;
   }
 
   /** DescribeTopics, which rejects a repeated topic, never permits creation. */
@@ -118,23 +85,14 @@ record HintPolicy(
   }
 
   /** An admin client's lookup does not permit the creation of the topics that it names. */
-  private Format selectGenericFormat(KafkaCall<MetadataRequest> call, int topicCount) {
-    MetadataRequest request = call.getRequest();
+  private Format selectGenericFormat(MetadataRequest request, int topicCount) {
     if (request.version() < ListingDetail.FIRST_AUTO_CREATION_VERSION) {
       return Format.ERROR_AND_MARKED_ROUTES;
     }
-    boolean isFirstKafkaJsRequest = isFirstKafkaJsRouteRequest(call);
-    if (isFirstKafkaJsRequest && connection.hasUsedApi(ApiKeys.INIT_PRODUCER_ID)) {
-      // A producer shares no connection with a consumer or an admin client.
-      return Format.ROUTES_ONLY;
-    }
     if (request.allowAutoTopicCreation()) {
-      if (topicCount > 1) {
-        return Format.ROUTES_ONLY;
-      }
-      return isFirstKafkaJsRequest
-          ? Format.ROUTES_ONLY_IF_COMPLETE
-          : Format.ERROR_AND_MARKED_ROUTES;
+      // KafkaJS reports success for a send to a partition that outdated routes lack, so a request
+      // without another topic keeps its error.
+      return topicCount > 1 ? Format.ROUTES_ONLY : Format.ERROR_AND_MARKED_ROUTES;
     }
     return topicCount > 1 && isRoutingConnection()
         ? Format.ERROR_AND_MARKED_ROUTES

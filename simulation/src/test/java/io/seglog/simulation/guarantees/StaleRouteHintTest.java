@@ -13,14 +13,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -244,46 +242,39 @@ class StaleRouteHintTest {
     }
   }
 
-  /** A later request may follow a failed send, whose retry would omit records. */
-  @Test
-  void givesRoutesWithoutErrorOnlyToFirstRequestOfKafkaJsProducer() {
+  /** KafkaJS reports success, and sends nothing, for a partition that its metadata lacks. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsErrorWithOutdatedPartitionCountToNewKafkaJsProducer(boolean isIdempotent) {
     SimulatedBroker leader = new KafkaTopicProbe(fixture, TOPIC).findLeader();
-    stopVoters(voters.stream().filter(voter -> !voter.equals(leader)).limit(3).toList());
-    SimulatedKafkaClient client = connectKafkaJsClient(leader);
+    SimulatedBroker lagging =
+        voters.stream().filter(voter -> !voter.equals(leader)).findFirst().orElseThrow();
+    List<SimulatedBroker> others = voters.stream().filter(voter -> !voter.equals(lagging)).toList();
+    others.forEach(voter -> fixture.blockLink(voter, lagging));
+    fixture.runSeconds(5);
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.alterTopic(TOPIC, 3, Map.of(), Set.of(), callback));
+    stopVoters(others.stream().filter(voter -> !voter.equals(leader)).limit(3).toList());
+    SimulatedKafkaClient producer = connectKafkaJsClient(lagging);
+    if (isIdempotent) {
+      producer.callApi(
+          new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1), 1);
+    }
 
-    assertThat(listEntries(client, createRequest(TOPIC), 6))
-        .satisfiesExactly(entry -> assertRouteWithoutError(entry, leader.getId()));
-    assertUnavailable(listEntries(client, createRequest(TOPIC), 6).getFirst());
-    assertUnavailable(listEntries(openConnection(leader), createRequest(TOPIC), 6).getFirst());
-    MetadataRequestData lookup = createRequest(TOPIC).setAllowAutoTopicCreation(false);
-    assertUnavailable(listEntries(connectKafkaJsClient(leader), lookup, 6).getFirst());
+    List<MetadataResponseTopic> entries = listEntries(producer, createRequest(TOPIC), 6);
+
+    assertThat(entries.getLast().partitions()).hasSize(1);
+    assertUnavailable(entries.getFirst());
   }
 
-  /** A consumer sends the same first request, and would keep the leader id -1 after the outage. */
-  @Test
-  void givesPartitionWithoutLeaderOnlyToIdempotentKafkaJsProducer() {
-    SimulatedBroker leader = new KafkaTopicProbe(fixture, TOPIC).findLeader();
-    List<SimulatedBroker> others = voters.stream().filter(voter -> !voter.equals(leader)).toList();
-    stopVoters(Stream.concat(Stream.of(leader), others.stream().skip(1).limit(3)).toList());
-    SimulatedKafkaClient producer = openConnection(others.getFirst());
-    producer.callApi(
-        new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(1), 1);
-
-    assertThat(listEntries(producer, createRequest(TOPIC).setAllowAutoTopicCreation(false), 6))
-        .satisfiesExactly(entry -> assertRouteWithoutError(entry, -1));
-    assertUnavailable(
-        listEntries(connectKafkaJsClient(others.getFirst()), createRequest(TOPIC), 6).getFirst());
-  }
-
-  /** Without idempotence, its first request equals that of an admin client's lookup. */
+  /** Routes without an error could lack a partition, whose records KafkaJS would omit. */
   @Test
   @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void givesRoutesToKafkaJsProducerThatForbidsCreation() {
+  void givesRoutesToNewKafkaJsProducerOfOneTopic() {
     stopShard();
 
-    MetadataRequestData request = createRequest(TOPIC).setAllowAutoTopicCreation(false);
     List<MetadataResponseTopic> entries =
-        listEntries(connectKafkaJsClient(voters.getFirst()), request, 6);
+        listEntries(connectKafkaJsClient(voters.getFirst()), createRequest(TOPIC), 6);
 
     assertAll(() -> assertThat(entries).allMatch(entry -> entry.errorCode() == 0));
   }
@@ -347,13 +338,6 @@ class StaleRouteHintTest {
 
   private static MetadataResponseData listAllTopics(SimulatedKafkaClient client) {
     return (MetadataResponseData) client.callApi(createRequest().setTopics(null), 6);
-  }
-
-  private static void assertRouteWithoutError(MetadataResponseTopic entry, int leaderId) {
-    assertThat(entry.errorCode()).isZero();
-    assertThat(entry.partitions())
-        .extracting(MetadataResponsePartition::leaderId, MetadataResponsePartition::errorCode)
-        .containsExactly(tuple(leaderId, Errors.NONE.code()));
   }
 
   private void partitionVoters(List<SimulatedBroker> replicas) {
