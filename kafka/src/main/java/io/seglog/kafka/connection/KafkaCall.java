@@ -3,8 +3,14 @@ package io.seglog.kafka.connection;
 import io.netty.buffer.ByteBuf;
 import io.seglog.runtime.limits.MemoryBudget;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.message.CreateTopicsResponseData;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** One request that awaits its response. Complete it on the loop of its connection. */
@@ -92,13 +98,35 @@ public final class KafkaCall<R extends AbstractRequest> {
     connection.logRefusal(header, exception);
     ApiMessage response;
     try {
-      response = request.getErrorResponse(exception).data();
+      response = createErrorResponse(request, exception);
     } catch (RuntimeException e) {
       // The library cannot answer some requests that it decodes, such as a Produce without records.
       closeConnection();
       return;
     }
     sendResponse(response);
+  }
+
+  /**
+   * Kafka's error response to CreateTopics grows its table, which takes cubic time for equal names.
+   * {@link RequestScanner} counts that table as presized.
+   */
+  static ApiMessage createErrorResponse(AbstractRequest request, ApiException exception) {
+    if (!(request.data() instanceof CreateTopicsRequestData creation)) {
+      return request.getErrorResponse(exception).data();
+    }
+    ApiError error = ApiError.fromThrowable(exception);
+    var results =
+        new CreatableTopicResultCollection(
+            creation.topics().size() + KeyedArrayCost.PRESIZE_MARGIN);
+    for (CreatableTopic topic : creation.topics()) {
+      results.add(
+          new CreatableTopicResult()
+              .setName(topic.name())
+              .setErrorCode(error.error().code())
+              .setErrorMessage(error.message()));
+    }
+    return new CreateTopicsResponseData().setTopics(results);
   }
 
   /** Fails a request whose response cannot express the failure. */
