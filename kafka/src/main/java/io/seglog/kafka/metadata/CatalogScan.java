@@ -33,6 +33,8 @@ import org.apache.kafka.common.protocol.Errors;
  * large topics do not displace small ones. {@link ListingDetail} determines what the others get.
  */
 final class CatalogScan {
+  private static final String UNAVAILABLE_SHARD_PREFIX = "<unavailable-shard-";
+
   /** The first pages of all shards are requested at once, so that their timeouts overlap. */
   private static final int FIRST_PAGE_TOPIC_COUNT = 16;
 
@@ -272,7 +274,11 @@ final class CatalogScan {
 
   /** The protocol has no field that marks a listing as incomplete. No topic can have this name. */
   static String formatUnavailableShard(int shardId) {
-    return "<unavailable-shard-" + shardId + ">";
+    return UNAVAILABLE_SHARD_PREFIX + shardId + ">";
+  }
+
+  static boolean isUnavailableShard(String name) {
+    return name.startsWith(UNAVAILABLE_SHARD_PREFIX);
   }
 
   private void addUnavailableShard(Cursor cursor) {

@@ -37,9 +37,14 @@ final class ListingWriter {
     filter =
         authorizer == null
             ? null
-            : name ->
-                authorizer.getPrincipal().isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, name);
+            : createFilter(name ->
+                authorizer.getPrincipal().isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, name));
     frame = context.getEnvironment().allocator().compositeBuffer(Integer.MAX_VALUE);
+  }
+
+  /** Every principal may list the shards, and must learn that its listing is incomplete. */
+  static Predicate<String> createFilter(Predicate<String> mayDescribeTopic) {
+    return mayDescribeTopic.or(CatalogScan::isUnavailableShard);
   }
 
   /** {@code response} has all fields but the topics. */
