@@ -4,6 +4,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible loss or wrong answer
 
+- Seen: a KafkaJS `acks=0` batch for an intact active segment was dropped in a shard outage. By reading, the lookups of a leader without a cached id outlast the batch's retry time.
+- Read: a KIP-848 member that is fenced by a refused commit for a deleted topic, or by a lost heartbeat response, probably resolves `latest` again for its other ranges without a commit.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did. Two more checks saw the same with librdkafka 2.0.2.
@@ -23,6 +25,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible outage
 
+- Seen twice: after a topic was recreated, KafkaJS sends in a later shard outage failed with `BROKER_NOT_AVAILABLE`, although its segment was intact. The brokers had probably cached the deleted id.
 - Seen twice: the leader of a kafka-python 2.3 group stayed without its assignment after a recreation or a full restart. By its source, it never completes a join that a metadata change starts and that outlasts the poll.
 - Seen once each on busy CPUs, and not traced: a Streams restore stalled for 18 s until a killed broker returned; Java 2.8 with `client.rack` threw a `NullPointerException`; two groups stalled for 90 s during continuous faults.
 - Seen once: after a renewed certificate's predecessor had expired, adding a user closed 22 sessions. No append failed.

@@ -309,8 +309,9 @@ record BrokerManager(
     int brokerId = member.getBrokerId();
     OptionalLong awaitedId = membership.findAwaitedStorageId();
     if (caller.isLocal(brokerId) && awaitedId.isPresent() && !command.getRequest().hasStorageId()) {
-      command.runIfAwaited(
-          () -> forwardRequest(command, command.getRequest().toBuilder().setStorageId(awaitedId.getAsLong())));
+      command.runIfAwaited(() ->
+          forwardRequest(
+              command, command.getRequest().toBuilder().setStorageId(awaitedId.getAsLong())));
     } else {
       declareLost(command, member.identity(), reportExclusion(brokerId, command::sendResult));
     }
