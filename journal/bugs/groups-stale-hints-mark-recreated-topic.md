@@ -14,6 +14,7 @@ The file also restored departed members of a group without topics, such as Conne
 **Fix:** A copy has the group epoch under which each topic was read. A later coordinator records a tombstone in `CopyTombstones` when it has seen the topic outlive
 those readers, has set their mark itself, or has deleted the group. For a group without topics, it records the restored members once all have departed. A broker with a copy from its file
 asks the next brokers before it uses it, and gets the tombstone in their answer. Without one the copy applies, so a lost tombstone can repeat records, and never skips any.
+A copy with an ended read also gets the other brokers' reads that have not ended. At first it hid their copies after a restart of all brokers, and 15 of 15 groups skipped a recreated topic's records.
 
 **Failed attempts:** None was built. Ignoring the file whenever a peer has kept running would make members skip records if the coordinator and its successor crashed together.
 A tombstone among the marks would evict real marks, and would be ordered by the wall clocks of two brokers.
@@ -22,5 +23,5 @@ While the interim coordinator is down, refusing the fetch would stop the group f
 **Cost:** Optional fields in message 228 and the file, and a 64th of `group.memory.bytes`. For 5 minutes after a start, the first request for a group in the file waits for another broker.
 
 **Test:** `GroupTopicChangeTest.givesNoOffsetIfMemberLeftBeforeDeletionWhileCoordinatorWasDown` and ten cases of `StaleGroupHintsTest` failed without the fix. Its other three
-check that no needed mark is lost. `givesNoOffsetWhileSuccessorIsDown` is expected to fail.
+check that no needed mark is lost, as does `startsAtFirstRecordIfAllBrokersRestartUnderLaterMember`, which failed while copies were not merged. `givesNoOffsetWhileSuccessorIsDown` is expected to fail.
 With 30 groups of Java 4.4.0 on three brokers, 6 of the killed broker's 6 departed groups read old records before the fix, and none with it. All 15 groups that read until the deletion started at offset 0.

@@ -102,17 +102,45 @@ final class CopyTombstones {
             .containsAll(copy.getMembersList().stream().map(MemberSnapshot::getMemberId).toList());
   }
 
+  /**
+   * Returns {@code first}, or {@code second} if that is more complete. If the result has an ended
+   * read, the other copy may be the later one, so its reads that have not ended are included.
+   */
+  GroupSnapshot mergeCopies(String group, GroupSnapshot first, GroupSnapshot second) {
+    boolean prefersSecond = CopyStore.isMoreComplete(second, first);
+    GroupSnapshot preferred = prefersSecond ? second : first;
+    if (preferred.hasStateMachine()
+        || preferred.getTopicsList().stream().noneMatch(topic -> hasEndedRead(group, topic))) {
+      return preferred;
+    }
+    var topicsByName = new LinkedHashMap<String, TopicSnapshot>();
+    preferred.getTopicsList().forEach(topic -> topicsByName.put(topic.getName(), topic));
+    for (TopicSnapshot topic : (prefersSecond ? first : second).getTopicsList()) {
+      if (topic.hasReadTopicId() && !hasEndedRead(group, topic)) {
+        topicsByName.merge(
+            topic.getName(),
+            topic,
+            (existing, _) -> hasEndedRead(group, existing) ? topic : existing);
+      }
+    }
+    return preferred.toBuilder().clearTopics().addAllTopics(topicsByName.values()).build();
+  }
+
   /** Returns {@code copy} without the read topic ids whose readers have ended. */
   GroupSnapshot removeEndedReads(String group, GroupSnapshot copy) {
-    Map<TopicKey, Long> epochsByTopicId = getEntry(group).epochsByTopicId();
     GroupSnapshot.Builder result = copy.toBuilder();
     for (TopicSnapshot.Builder topic : result.getTopicsBuilderList()) {
-      if (topic.getReadEpoch() > 0
-          && topic.getReadEpoch() < epochsByTopicId.getOrDefault(topic.getReadTopicId(), 0L)) {
+      if (hasEndedRead(group, topic.build())) {
         topic.clearReadTopicId().clearReadEpoch();
       }
     }
     return result.build();
+  }
+
+  private boolean hasEndedRead(String group, TopicSnapshot topic) {
+    return topic.getReadEpoch() > 0
+        && topic.getReadEpoch()
+            < getEntry(group).epochsByTopicId().getOrDefault(topic.getReadTopicId(), 0L);
   }
 
   private Entry getEntry(String group) {

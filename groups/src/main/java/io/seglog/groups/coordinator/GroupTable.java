@@ -229,12 +229,13 @@ final class GroupTable {
   }
 
   private @Nullable GroupSnapshot takeCopy(String name, GroupRelease release) {
-    GroupSnapshot localCopy = copies.removeCopy(name);
-    GroupSnapshot copy =
-        release.hasCopy()
-                && (localCopy == null || CopyStore.isMoreComplete(release.getCopy(), localCopy))
-            ? release.getCopy()
-            : localCopy;
+    GroupSnapshot copy = copies.removeCopy(name);
+    if (release.hasCopy()) {
+      copy =
+          copy == null
+              ? release.getCopy()
+              : context.copyTombstones().mergeCopies(name, copy, release.getCopy());
+    }
     return copy == null ? null : context.copyTombstones().removeEndedReads(name, copy);
   }
 

@@ -113,10 +113,13 @@ final class HolderSearch {
               later ->
                   callback.accept(
                       later.map(value ->
-                          release.hasCopy()
-                                  && !value.hasSnapshot()
-                                  && !CopyStore.isMoreComplete(value.getCopy(), release.getCopy())
-                              ? release
+                          release.hasCopy() && !value.hasSnapshot()
+                              ? release.toBuilder()
+                                  .setCopy(
+                                      context
+                                          .copyTombstones()
+                                          .mergeCopies(group, release.getCopy(), value.getCopy()))
+                                  .build()
                               : value));
           if (release.hasNextHolder()
               && release.getNextHolder().getBrokerId() != localInfo.getBrokerId()

@@ -24,8 +24,7 @@ import org.opentest4j.MultipleFailuresError;
 class StaleGroupHintsTest {
   private static final String TOPIC = "clicks";
 
-  private final GroupCluster cluster =
-      new GroupCluster(Long.getLong("simulation.seed", 1), 3, "64MiB");
+  private GroupCluster cluster = new GroupCluster(Long.getLong("simulation.seed", 1), 3, "64MiB");
 
   @BeforeEach
   void createTopic() {
@@ -133,6 +132,28 @@ class StaleGroupHintsTest {
     killCoordinator();
     deleteTopic();
     restartBroker(coordinator, 0);
+
+    assertThat(fetchOffsetOfNewMemberAfterCreation()).isZero();
+  }
+
+  /** The copies of the brokers that crashed first are outdated, but precede the current one. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void startsAtFirstRecordIfAllBrokersRestartUnderLaterMember(int earlierCrashCount) {
+    cluster = new GroupCluster(Long.getLong("simulation.seed", 1), 7, "64MiB");
+    createTopic();
+    ClassicMember member = startMember(false);
+    for (int count = 0; count < earlierCrashCount; count++) {
+      killCoordinator();
+      rejoinGroup(member);
+    }
+    member.leaveGroup();
+    cluster.simulator.runFor(Duration.ofMinutes(2));
+    startMember(false);
+    cluster.brokers.getBrokers().forEach(SimulatedBroker::restartProcess);
+    cluster.runUntil(
+        () -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+    deleteTopic();
 
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isZero();
   }
