@@ -50,6 +50,15 @@ public record ConsumerMembership(HostedGroup group) {
       throw e;
     } catch (UnreleasedInstanceIdException e) {
       String instanceId = requireNonNull(request.instanceId());
+      if (group
+          .getStateMachine()
+          .findStaticMemberId(instanceId)
+          .filter(request.memberId()::equals)
+          .isPresent()) {
+        // A repeated join cannot be told from a delayed one, so it does not replace the member.
+        throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
+            "the session of the member's previous join has not expired");
+      }
       if (group.getInstanceIdValidator().mayHaveOutdatedMember(instanceId)) {
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
             "the instance id's member may have left on another coordinator");

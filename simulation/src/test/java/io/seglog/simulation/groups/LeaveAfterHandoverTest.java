@@ -46,6 +46,19 @@ class LeaveAfterHandoverTest {
     assertThat(sendHeartbeat(client, "second", GroupMethods.JOIN_EPOCH)).isEqualTo(Errors.NONE);
   }
 
+  /** A client repeats its join with the same member id if the response is lost. */
+  @Test
+  void admitsStaticMemberThatRepeatsItsJoin() {
+    SimulatedKafkaClient client = startMember();
+
+    for (int count = 0; count < 3; count++) {
+      assertThat(sendHeartbeat(client, "first", GroupMethods.JOIN_EPOCH))
+          .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      cluster.simulator.runFor(Duration.ofSeconds(11));
+    }
+    assertThat(sendHeartbeat(client, "first", GroupMethods.JOIN_EPOCH)).isEqualTo(Errors.NONE);
+  }
+
   @Test
   void refusesInstanceIdOfMemberThatReachedNextCoordinator() {
     startMember();
