@@ -14,6 +14,7 @@ waits for earlier members. The member cannot join again until `commitSync` retur
 
 **Failed attempts:** None was built. Refusing every such commit was rejected: a consumer that calls `unsubscribe` and then `assign` sends the same request, which Kafka and 0.2 accept in an empty group.
 So does a member that exceeded `max.poll.interval.ms`, and both have sent the same leave. A removed member can therefore still commit while its group is empty, as on Kafka.
+Unlike on Kafka, a crash empties the group, and a recreated topic awaits no members: with a recreation during a batch of 15 s, 4 of 16 groups still skipped 114 of 1,000 records.
 
 **Cost:** `commitSync` throws `CommitFailedException`, as it already did if it preceded the fenced heartbeat.
 
