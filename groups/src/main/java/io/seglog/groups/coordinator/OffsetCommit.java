@@ -254,6 +254,11 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
   }
 
   private Result<Empty> admitExternalCommit(TrackedTopic topic, List<CommittedOffset> offsets) {
+    if (request.getIsFromFormerMember()
+        && (topic.awaitsEarlierMembers() || topic.startsAtFirstRecord())) {
+      // It joins again only after a final error, and its offsets may be of the deleted topic.
+      return Result.ofFailure(ErrorCode.UNKNOWN_MEMBER, "the sender is no longer a member");
+    }
     if (topic.awaitsEarlierMembers()) {
       return Result.ofFailure(HostedGroup.AWAITING_MEMBERS);
     }

@@ -46,6 +46,9 @@ record OffsetCommitHandler(
               .setMemberId(data.memberId())
               .setEpoch(data.generationIdOrMemberEpoch());
       Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
+    } else {
+      // A fenced KIP-848 member of Java keeps its member id, but sends no epoch.
+      commit.setIsFromFormerMember(library == ClientLibrary.JAVA && !data.memberId().isEmpty());
     }
     for (var topic : data.topics()) {
       commit
@@ -129,7 +132,7 @@ record OffsetCommitHandler(
                     .setPartitionIndex(partition.partitionIndex())
                     .setErrorCode(
                         (hasValidMetadata(partition)
-                                ? getCommitError(request, topicOutcome, partition.partitionIndex())
+                                ? getCommitError(topicOutcome, partition.partitionIndex())
                                 : Errors.OFFSET_METADATA_TOO_LARGE)
                             .code()));
       }
@@ -165,19 +168,12 @@ record OffsetCommitHandler(
 
   /**
    * {@code UNKNOWN_MEMBER_ID} is Kafka's error for a commit from outside an active group. aiokafka
-   * sends one after it has lost its member id, and joins again only after that error. So does a
-   * fenced KIP-848 member of Java, which keeps its member id but sends no epoch.
+   * sends one after it has lost its member id, and joins again only after that error.
    */
-  private Errors getCommitError(
-      OffsetCommitRequestData request, TopicOffsets outcome, int partitionIndex) {
+  private Errors getCommitError(TopicOffsets outcome, int partitionIndex) {
     ErrorCode code = outcome.getFailure().getCode();
-    boolean mayBeAwaitedMember =
-        !library.handlesAllRetries()
-            || (library == ClientLibrary.JAVA
-                && request.generationIdOrMemberEpoch() < 0
-                && !request.memberId().isEmpty());
     return code == ErrorCode.GROUP_NOT_EMPTY
-            || (code == ErrorCode.COORDINATOR_LOADING && mayBeAwaitedMember)
+            || (code == ErrorCode.COORDINATOR_LOADING && !library.handlesAllRetries())
         ? Errors.UNKNOWN_MEMBER_ID
         : getError(outcome, partitionIndex);
   }

@@ -3,6 +3,7 @@ package io.seglog.simulation.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupName;
@@ -148,6 +149,20 @@ class ExternalCommitTest {
     assertThat(commitOnNewConnection(SimulatedKafkaClient.JAVA, 6))
         .containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(5L);
+  }
+
+  @Test
+  void refusesCommitOfFencedJavaMemberToRecreatedTopic() {
+    new ClassicMember(cluster, SimulatedKafkaClient.JAVA, TOPIC, "instance").takeRanges(TOPIC, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    pauseCoordinator();
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+    cluster.createTopic(TOPIC, 1);
+    assertThat(commitOnNewConnection("librdkafka", 1)).containsExactly(Errors.NONE);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(commitAsFencedMember(6)).containsExactly(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(1L);
   }
 
   @Test
