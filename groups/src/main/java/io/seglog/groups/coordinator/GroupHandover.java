@@ -95,7 +95,7 @@ public final class GroupHandover {
             .findLocalGroup(request.getGroup())
             .filter(group -> !group.getStateMachine().describeClassicGroup().members().isEmpty())
             .isPresent();
-    Result<GroupRelease> result = table.releaseGroup(request.getGroup(), request.getCoordinator());
+    Result<GroupRelease> result = table.releaseGroup(request);
     if (hasClassicMembers && result.isSuccess()) {
       redirectDeadlineNanos = context.getNanoTime() + CLASSIC_REDIRECT_NANOS;
     }

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupRelease;
+import io.seglog.protocol.message.GroupReleaseRequest;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.protocol.message.TopicSummary;
@@ -47,6 +48,7 @@ final class GroupTable {
   private final RpcNode rpc;
   private final HolderSearch search;
   private final CopyStore copies;
+  private final ReleaseCache releases;
   private final Runnable arrivalListener;
   private final LongAdder inheritedGroupCount;
   private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
@@ -65,6 +67,7 @@ final class GroupTable {
     this.rpc = rpc;
     search = new HolderSearch(context, rpc);
     copies = new CopyStore(context, rpc);
+    releases = new ReleaseCache(context.getEventLoop(), context.memory().getLimitBytes() / 4);
     rpc.registerMethod(
         KnownTopics.LIST_GROUP_TOPICS,
         call ->
@@ -131,7 +134,13 @@ final class GroupTable {
    * Gives a group up for the broker that asks. After an answer without the group, this broker does
    * not take it from a third one, because it knows of a better coordinator.
    */
-  Result<GroupRelease> releaseGroup(String name, BrokerInfo coordinator) {
+  Result<GroupRelease> releaseGroup(GroupReleaseRequest request) {
+    Optional<GroupRelease> earlierRelease = releases.findRelease(request);
+    if (earlierRelease.isPresent()) {
+      return Result.ofValue(earlierRelease.get());
+    }
+    String name = request.getGroup();
+    BrokerInfo coordinator = request.getCoordinator();
     if (waitersByName.containsKey(name)
         || context.locator().checkLocalCoordinator(name).isSuccess()) {
       return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "another broker still claims the group");
@@ -146,6 +155,7 @@ final class GroupTable {
     hosted.ifPresent(HostedGroup::discardGroup);
     release.setRestartMarks(context.restartMarkCache().createReplica(name));
     if (release.hasSnapshot()) {
+      releases.storeRelease(request, release.build());
       nextHoldersByName.put(name, coordinator);
       context
           .getEventLoop()
@@ -257,6 +267,7 @@ final class GroupTable {
             context, rpc, copies, factory, name, origin, () -> groupsByName.remove(name));
     groupsByName.put(name, group);
     nextHoldersByName.remove(name);
+    releases.removeRelease(name);
     if (context.locator().checkLocalCoordinator(name).isFailure()) {
       arrivalListener.run();
     }

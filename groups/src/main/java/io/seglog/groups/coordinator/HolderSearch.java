@@ -1,6 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.membership.Member;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -23,8 +24,11 @@ final class HolderSearch {
       new RpcMethod<>(
           MessageType.RELEASE_GROUP, GroupReleaseRequest.parser(), GroupRelease.parser());
 
-  /** A late answer loses the group, so this exceeds the time in which a silent broker is dead. */
+  /** Exceeds the time in which a silent broker is dead, unless the brokers are overloaded. */
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** Limits the wait for a broker that stays alive, but is cut off from this one. */
+  static final long MAX_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -40,6 +44,7 @@ final class HolderSearch {
   private final CoordinatorLocator locator;
   private final RpcNode rpc;
   private long lastLocalChangeNanos;
+  private long lastSearchId;
 
   HolderSearch(CoordinatorContext context, RpcNode rpc) {
     this.context = context;
@@ -79,31 +84,39 @@ final class HolderSearch {
   }
 
   /**
-   * Asks {@code candidates} in order, and skips those that do not answer. Fails if one of them
-   * keeps claiming the group. The result has the holder's snapshot, or else the first copy, if any.
+   * Asks {@code candidates} in order, and skips those that are down or unreachable. Fails if one of
+   * them keeps claiming the group. The result has the holder's snapshot, or else the first copy, if
+   * any.
    */
   void takeGroup(
       String group, List<BrokerInfo> candidates, Consumer<Result<GroupRelease>> callback) {
-    askCandidates(group, candidates, MAX_RETRY_COUNT, callback);
+    Member local = locator.membership().getLocalMember();
+    GroupReleaseRequest request =
+        GroupReleaseRequest.newBuilder()
+            .setGroup(group)
+            .setCoordinator(local.info())
+            .setCoordinatorIncarnation(local.identity().getIncarnation())
+            .setSearchId(++lastSearchId)
+            .build();
+    askCandidates(request, candidates, MAX_RETRY_COUNT, callback);
   }
 
   private void askCandidates(
-      String group,
+      GroupReleaseRequest request,
       List<BrokerInfo> candidates,
       int retryCount,
       Consumer<Result<GroupRelease>> callback) {
-    Result<Empty> ownership = locator.checkLocalCoordinator(group);
+    Result<Empty> ownership = locator.checkLocalCoordinator(request.getGroup());
     if (ownership.isFailure() || candidates.isEmpty()) {
       callback.accept(ownership.map(_ -> GroupRelease.getDefaultInstance()));
       return;
     }
-    BrokerInfo localInfo = locator.membership().getLocalMember().info();
     List<BrokerInfo> others = candidates.subList(1, candidates.size());
-    rpc.call(
-        Endpoint.ofControlLoop(candidates.getFirst()),
-        RELEASE_GROUP,
-        GroupReleaseRequest.newBuilder().setGroup(group).setCoordinator(localInfo).build(),
-        TIMEOUT_NANOS,
+    requestRelease(
+        candidates.getFirst(),
+        request,
+        context.getNanoTime() + MAX_REPEAT_NANOS,
+        /* isRepetition= */ false,
         result -> {
           GroupRelease release =
               result.isSuccess() ? result.getValue() : GroupRelease.getDefaultInstance();
@@ -122,17 +135,17 @@ final class HolderSearch {
                                   .build()
                               : value));
           if (release.hasNextHolder()
-              && release.getNextHolder().getBrokerId() != localInfo.getBrokerId()
+              && release.getNextHolder().getBrokerId() != request.getCoordinator().getBrokerId()
               && retryCount > 0) {
             askCandidates(
-                group,
+                request,
                 Stream.concat(Stream.of(release.getNextHolder()), others.stream()).toList(),
                 retryCount - 1,
                 addCopy);
           } else if (release.hasSnapshot() || release.getIsEstablished()) {
             callback.accept(Result.ofValue(release));
           } else if (!result.hasErrorCode(ErrorCode.NOT_COORDINATOR)) {
-            askCandidates(group, others, retryCount, addCopy);
+            askCandidates(request, others, retryCount, addCopy);
           } else if (retryCount == 0) {
             callback.accept(Result.ofFailure(result.getFailure()));
           } else {
@@ -140,8 +153,47 @@ final class HolderSearch {
                 .getEventLoop()
                 .schedule(
                     RETRY_DELAY_NANOS,
-                    () -> askCandidates(group, candidates, retryCount - 1, callback));
+                    () -> askCandidates(request, candidates, retryCount - 1, callback));
           }
         });
+  }
+
+  /**
+   * Repeats a request that may have arrived, because {@code candidate} then gives up the group, and
+   * only its response has the members. That also holds if the group has another coordinator by now.
+   */
+  private void requestRelease(
+      BrokerInfo candidate,
+      GroupReleaseRequest request,
+      long deadlineNanos,
+      boolean isRepetition,
+      Consumer<Result<GroupRelease>> callback) {
+    rpc.call(
+        Endpoint.ofControlLoop(candidate),
+        RELEASE_GROUP,
+        request,
+        TIMEOUT_NANOS,
+        result -> {
+          boolean mayHaveArrived =
+              result.isFailure()
+                  && (Failures.isOutcomeUnknown(result.getFailure())
+                      || (isRepetition && result.hasErrorCode(ErrorCode.UNREACHABLE)));
+          if (mayHaveArrived && isAlive(candidate) && deadlineNanos - context.getNanoTime() > 0) {
+            context
+                .getEventLoop()
+                .schedule(
+                    RETRY_DELAY_NANOS,
+                    () ->
+                        requestRelease(
+                            candidate, request, deadlineNanos, /* isRepetition= */ true, callback));
+          } else {
+            callback.accept(result);
+          }
+        });
+  }
+
+  private boolean isAlive(BrokerInfo broker) {
+    Member member = locator.membership().findMember(broker.getBrokerId());
+    return member != null && !member.isDead();
   }
 }
