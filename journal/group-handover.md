@@ -61,7 +61,7 @@ too. Restarts, added brokers and decommissions still caused no rebalance. Twice,
 - Two of the three groups that moved to the broker were lost. It loads the library with its first group, which may have blocked its loop until the other snapshots
   timed out. It now loads the library before it takes an offered group.
 
-Both causes are guesses, since neither was reproduced. Also unexplained: a KIP-848 librdkafka member once repeated 2 records in a restart without a rebalance, and
+Both causes are guesses, since neither was reproduced. [K20](bugs/k20-unexplained-failures-under-cpu-shortage.md) has the triggers of lost groups that were found later. Also unexplained: a KIP-848 librdkafka member once repeated 2 records in a restart without a rebalance, and
 once paused for 4.5 s after a killed broker returned. Other runs failed to start, because clients met leaderless shards or timed out.
 
 A later run at a load near 50 repeated one record in a classic librdkafka member, again in a restart without a rebalance. The probable cause is in the validation of
