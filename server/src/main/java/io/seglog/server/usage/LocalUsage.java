@@ -135,8 +135,10 @@ final class LocalUsage {
         measurement ->
             UsageTables.newBuilder()
                 .setQuotas(sumQuotas(measurement.stored))
-                .putAllRecentSealsByShard(sumSeals(measurement.seals, previousNanos, nowNanos))
-                .setRecoveredQuotas(sumRecoveries(measurement.seals, previousNanos, nowNanos))
+                .putAllRecentSealsByShard(
+                    sumSeals(measurement.seals, /* recovered= */ false, previousNanos, nowNanos))
+                .putAllRecentRecoveriesByShard(
+                    sumSeals(measurement.seals, /* recovered= */ true, previousNanos, nowNanos))
                 .setSealingQuotas(sumQuotas(measurement.sealing))
                 .setLeaderlessQuotas(sumQuotas(measurement.leaderless)),
         callback);
@@ -289,10 +291,12 @@ final class LocalUsage {
   }
 
   private Map<Integer, UsageTable> sumSeals(
-      List<RecentSeals.Entry> seals, long startNanos, long endNanos) {
+      List<RecentSeals.Entry> seals, boolean recovered, long startNanos, long endNanos) {
     var sumsByShard = new TreeMap<Integer, UsageSums>();
     for (RecentSeals.Entry seal : seals) {
-      if (!seal.recovered() && isInInterval(seal, startNanos, endNanos)) {
+      if (seal.recovered() == recovered
+          && seal.sealNanos() - startNanos >= 0
+          && seal.sealNanos() - endNanos < 0) {
         sumsByShard
             .computeIfAbsent(seal.shardId(), _ -> new UsageSums())
             .addFigures(seal.quotaPrefix(), seal.sizeBytes(), 0, 0);
@@ -301,20 +305,6 @@ final class LocalUsage {
     var tablesByShard = new TreeMap<Integer, UsageTable>();
     sumsByShard.forEach((shardId, sums) -> tablesByShard.put(shardId, sumQuotas(sums)));
     return tablesByShard;
-  }
-
-  private UsageTable sumRecoveries(List<RecentSeals.Entry> seals, long startNanos, long endNanos) {
-    var sums = new UsageSums();
-    for (RecentSeals.Entry seal : seals) {
-      if (seal.recovered() && isInInterval(seal, startNanos, endNanos)) {
-        sums.addFigures(seal.quotaPrefix(), seal.sizeBytes(), 0, 0);
-      }
-    }
-    return sumQuotas(sums);
-  }
-
-  private static boolean isInInterval(RecentSeals.Entry seal, long startNanos, long endNanos) {
-    return seal.sealNanos() - startNanos >= 0 && seal.sealNanos() - endNanos < 0;
   }
 
   private UsageTable sumQuotas(UsageSums topics) {

@@ -299,7 +299,8 @@ final class QuotaMonitor {
     Map<String, Long> leaderless = UsageSums.indexStoredBytes(tables.getLeaderlessQuotas());
     Map<String, Long> previous = UsageSums.indexStoredBytes(tables.getStoredEstimates());
     Map<String, Long> unmeasured = UsageSums.indexStoredBytes(UsageSums.sumUnmeasuredSeals(tables));
-    Map<String, Long> recovered = UsageSums.indexStoredBytes(tables.getRecoveredQuotas());
+    Map<String, Long> recovered =
+        UsageSums.indexStoredBytes(UsageSums.sumMeasuredRecoveries(tables));
     boolean unconfirmed = false;
     for (Map.Entry<String, Long> quota : getLimitBytesByPrefix().entrySet()) {
       String prefix = quota.getKey();

@@ -62,6 +62,12 @@ final class UsageSums {
         .forEach(shardId ->
             merged.putRecentSealsByShard(
                 shardId, sumTables(parts, part -> getRecentSeals(part, shardId)).toTable()));
+    parts.stream()
+        .flatMap(part -> part.getRecentRecoveriesByShardMap().keySet().stream())
+        .distinct()
+        .forEach(shardId ->
+            merged.putRecentRecoveriesByShard(
+                shardId, sumTables(parts, part -> getRecentRecoveries(part, shardId)).toTable()));
     for (UsageTables part : parts) {
       if (part.getStoredEstimateTimestampMillis() == newestMillis) {
         indexStoredBytes(part.getStoredEstimates())
@@ -79,7 +85,6 @@ final class UsageSums {
         .setPrincipals(sumTables(parts, UsageTables::getPrincipals).rankRows(limit))
         .setQuotas(sumTables(parts, UsageTables::getQuotas).toTable())
         .setSealingQuotas(sumTables(parts, UsageTables::getSealingQuotas).toTable())
-        .setRecoveredQuotas(sumTables(parts, UsageTables::getRecoveredQuotas).toTable())
         .setLeaderlessQuotas(sumTables(parts, UsageTables::getLeaderlessQuotas).toTable())
         .setStoredEstimates(createTable(estimates))
         .setStoredEstimateTimestampMillis(newestMillis)
@@ -90,6 +95,19 @@ final class UsageSums {
   static UsageTable sumUnmeasuredSeals(UsageTables tables) {
     return sumTables(tables.getMissingShardIdsList(), shardId -> getRecentSeals(tables, shardId))
         .toTable();
+  }
+
+  /** Returns, by quota, the bytes that were recently recovered into the shards that answered. */
+  static UsageTable sumMeasuredRecoveries(UsageTables tables) {
+    List<Integer> shardIds =
+        tables.getRecentRecoveriesByShardMap().keySet().stream()
+            .filter(shardId -> !tables.getMissingShardIdsList().contains(shardId))
+            .toList();
+    return sumTables(shardIds, shardId -> getRecentRecoveries(tables, shardId)).toTable();
+  }
+
+  private static UsageTable getRecentRecoveries(UsageTables tables, int shardId) {
+    return tables.getRecentRecoveriesByShardOrDefault(shardId, UsageTable.getDefaultInstance());
   }
 
   private static UsageTable getRecentSeals(UsageTables tables, int shardId) {

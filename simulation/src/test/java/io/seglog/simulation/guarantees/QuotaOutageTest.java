@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,6 +113,47 @@ class QuotaOutageTest {
     assertThat(fixture.appendFailures).isEmpty();
     appendForSeconds(List.of(topic), 20);
     assertThat(fixture.getRecordIds(topic).size()).isLessThanOrEqualTo(24 + 5 * RECORDS_PER_SECOND);
+  }
+
+  /** The seal of such a segment cannot commit, so its bytes return to no measurement. */
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 500, 1000, 1500})
+  void countsGrowthDuringRecoveriesInDeadShard(int delayMillis) {
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    List<Integer> deadIds = voterIds.subList(2, 5);
+    List<String> deadTopics =
+        IntStream.range(0, 40)
+            .mapToObj(index -> findTopicName("team." + index + ".", voterIds::equals))
+            .toList();
+    deadTopics.forEach(fixture::createTopic);
+    int quotaRecordCount = 14 * deadTopics.size() + QUOTA_RECORD_COUNT;
+    setQuotas(Map.of("team.", quotaRecordCount));
+    deadTopics.forEach(topic -> sendRecords(topic, 14));
+    List<Integer> leaderIds =
+        deadTopics.stream()
+            .map(this::lookUpRoute)
+            .filter(route -> route.getFollowerIdsList().stream().noneMatch(deadIds::contains))
+            .map(Route::getLeaderId)
+            .filter(id -> id != 0 && !deadIds.contains(id))
+            .distinct()
+            .limit(2)
+            .toList();
+    assertThat(leaderIds).hasSize(2);
+    String liveTopic =
+        findTopicNameWithQuorum(Stream.concat(deadIds.stream(), leaderIds.stream()).toList());
+    deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
+    fixture.runSeconds(30);
+    fixture.createTopic(liveTopic);
+
+    for (int leaderId : leaderIds) {
+      fixture.simulator.runFor(Duration.ofMillis(delayMillis));
+      getBroker(leaderId).getMachine().cutPower();
+      appendForSeconds(List.of(liveTopic), 15);
+    }
+    appendForSeconds(List.of(liveTopic), 40);
+
+    assertThat(fixture.getRecordIds(liveTopic).size())
+        .isLessThanOrEqualTo(QUOTA_RECORD_COUNT + 5 * RECORDS_PER_SECOND);
   }
 
   @Test
