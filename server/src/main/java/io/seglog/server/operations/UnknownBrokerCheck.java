@@ -44,9 +44,20 @@ record UnknownBrokerCheck(MembershipService membership, BrokerCaller caller) {
                                 .formatted(brokerId)))));
   }
 
-  /** Fails retryably if a new broker has joined with the id of a removed one. */
+  /** Fails retryably unless a majority confirms that no new broker has the id of a removed one. */
   void checkIdIsNotReused(int brokerId, Consumer<Result<Empty>> callback) {
-    askWitnesses(brokerId, Result.forwardFailure(callback, _ -> callback.accept(Result.DONE)));
+    askWitnesses(
+        brokerId,
+        Result.forwardFailure(
+            callback,
+            hasMajority ->
+                callback.accept(
+                    hasMajority
+                        ? Result.DONE
+                        : Result.ofFailure(
+                            ErrorCode.UNREACHABLE,
+                            "broker %d was removed, but no majority of the brokers can confirm that no new broker has its id"
+                                .formatted(brokerId)))));
   }
 
   /** Fails if a witness lists {@code brokerId}, and otherwise tells whether a majority answered. */

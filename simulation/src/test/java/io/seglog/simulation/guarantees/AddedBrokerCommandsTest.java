@@ -74,6 +74,21 @@ class AddedBrokerCommandsTest {
         .matches(Failures::isRetryable);
   }
 
+  /** A new broker may have joined with the removed id among the silent majority. */
+  @Test
+  void refusesRepeatedRemovalRetryablyWhileMajorityIsSilent() {
+    SimulatedBroker removed = fixture.cluster.addBroker();
+    fixture.awaitHealth();
+    fixture.decommissionBroker(removed);
+    fixture.runSeconds(10);
+    assertThat(manageBroker(removed.getId(), Action.DECOMMISSION)).matches(Result::isSuccess);
+    brokers.subList(2, 5).forEach(broker -> broker.getMachine().cutPower());
+    fixture.runSeconds(30);
+
+    assertThat(manageBroker(removed.getId(), Action.DECOMMISSION))
+        .matches(result -> result.isFailure() && Failures.isRetryable(result.getFailure()));
+  }
+
   /** Adds a broker while the one that serves the client is cut off, and ends that partition. */
   private SimulatedBroker addBroker() {
     SimulatedBroker added = addBrokerDuringPartition();
