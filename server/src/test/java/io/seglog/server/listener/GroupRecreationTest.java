@@ -55,10 +55,14 @@ class GroupRecreationTest extends ClientFixture {
       recreateTopic();
       appendRecords(1);
 
+      // The poll that applies the new assignment may already return the record.
+      List<ConsumerRecord> records = List.of();
       while (consumer.getAssignment().size() != 1) {
-        consumer.poll(POLL_STEP);
+        records = consumer.poll(POLL_STEP);
       }
-      assertThat(consumer.poll(POLL_TIMEOUT)).map(ConsumerRecord::offset).containsExactly(0L);
+      assertThat(records.isEmpty() ? consumer.poll(POLL_TIMEOUT) : records)
+          .map(ConsumerRecord::offset)
+          .containsExactly(0L);
     }
   }
 
