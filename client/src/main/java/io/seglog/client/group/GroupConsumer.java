@@ -54,6 +54,12 @@ public final class GroupConsumer implements ClientLoop.Resource {
   /** The id that each topic had when it was first assigned to this consumer. */
   private final Map<String, TopicKey> firstTopicIdsByName = new HashMap<>();
 
+  /** The greatest position that each range had at a revocation, until its topic id changes. */
+  private final Map<TopicRange, Long> revokedPositions = new HashMap<>();
+
+  /** The id that the topic of each range had when the range was last assigned. */
+  private final Map<TopicRange, TopicKey> lastTopicIdsByRange = new HashMap<>();
+
   private volatile Assignment latestAssignment = Assignment.NONE;
   private volatile @Nullable Failure heartbeatRefusal;
   private volatile long lastPollNanos;
@@ -160,6 +166,7 @@ public final class GroupConsumer implements ClientLoop.Resource {
 
   private boolean isOfDeletedTopic(TopicRange range, long offset) {
     return offset > ranges.getPositions().getOrDefault(range, 0L)
+        && offset > revokedPositions.getOrDefault(range, 0L)
         && !Objects.equals(
             firstTopicIdsByName.get(range.topic()), appliedAssignment.topicIdsByRange().get(range));
   }
@@ -212,11 +219,18 @@ public final class GroupConsumer implements ClientLoop.Resource {
       completeAutoCommit();
       lastCommit = CompletableFuture.completedFuture(Map.of());
       revokedRanges.forEach(processedOffsets::remove);
+      revokedRanges.forEach(range ->
+          revokedPositions.merge(range, ranges.getPositions().getOrDefault(range, 0L), Math::max));
       ranges.removeRanges(revokedRanges);
     }
     ranges.addRanges(subtractRanges(next, appliedAssignment));
     next.topicIdsByRange()
-        .forEach((range, topicId) -> firstTopicIdsByName.putIfAbsent(range.topic(), topicId));
+        .forEach((range, topicId) -> {
+          firstTopicIdsByName.putIfAbsent(range.topic(), topicId);
+          if (!topicId.equals(lastTopicIdsByRange.put(range, topicId))) {
+            revokedPositions.remove(range);
+          }
+        });
     appliedAssignment = next;
     loop.execute(() -> getSession().confirmAssignment(next));
   }

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.SeglogException;
+import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.group.GroupConsumerConfig;
+import io.seglog.client.producer.Producer;
+import io.seglog.client.producer.ProducerRecord;
 import io.seglog.protocol.message.ErrorCode;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +66,35 @@ class GroupRecreationTest extends ClientFixture {
       assertThat(records.isEmpty() ? consumer.poll(POLL_TIMEOUT) : records)
           .map(ConsumerRecord::offset)
           .containsExactly(0L);
+    }
+  }
+
+  @Test
+  void acceptsReturnedOffsetsOfRegainedRange() {
+    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 1, /* newCount= */ 0)) {
+      client.getAdmin().alterTopic(topic, 2, Map.of(), Set.of()).join();
+      while (consumer.getAssignment().size() != 2) {
+        consumer.poll(POLL_STEP);
+      }
+      try (Producer producer = client.createProducer()) {
+        producer.send(ProducerRecord.of(topic, new byte[10]).withRangeIndex(0)).join();
+        producer.send(ProducerRecord.of(topic, new byte[10]).withRangeIndex(1)).join();
+      }
+      pollRecords(consumer, 2);
+      try (GroupConsumer other = createManualConsumer()) {
+        while (consumer.getAssignment().size() != 1) {
+          consumer.poll(POLL_STEP);
+          other.poll(Duration.ZERO);
+        }
+      }
+      while (consumer.getAssignment().size() != 2) {
+        consumer.poll(Duration.ZERO);
+      }
+      Map<TopicRange, Long> offsets = Map.of(range, 1L, new TopicRange(topic, 1), 1L);
+
+      consumer.commit(offsets);
+
+      assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join()).isEqualTo(offsets);
     }
   }
 
