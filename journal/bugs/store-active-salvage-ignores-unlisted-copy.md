@@ -17,6 +17,7 @@ If no listed replica has a batch, the broker that runs the seal lists its own sa
 It now lists the spare, which reports itself as complete. The refusal first waited for the fence of a dead broker, which outlasts the operator's request, so the error named no broker.
 
 **Cost and limits:** Any stopped broker or failed store delays an unclean seal, and so the range's appends, until it answers or is declared lost. No format changes.
+A survivor with a full disk refuses the seal while an unlisted copy is longer, until it has space.
 If the shard cannot list the copy (a broker of 0.1 remains, or a wiped replica of a two-replica segment runs the seal), the segment has no complete replica. Status then names it, and a second `seal-unclean` completes it.
 A survivor of an earlier release still reads only listed replicas.
 
