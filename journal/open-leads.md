@@ -4,6 +4,9 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible loss or wrong answer
 
+- Seen once: `seal-unclean` dropped the last intact copy of a batch whose block returned ten I/O errors in a row and later recovered. By design, that counts as a bad sector.
+- Read: the unclean seal of an active segment does not check the storage id of an unlisted broker that answers. A stale copy of a group with members is not merged with a later one, and could hide its reads.
+- Read: a quota's measuring broker whose clock is ahead can ignore another one's estimates for as long as the skew. Each change of the measurement's sources drops one interval's growth.
 - Seen: a KafkaJS `acks=0` batch for an intact active segment was dropped in a shard outage. By reading, the lookups of a leader without a cached id outlast the batch's retry time.
 - Read: a KIP-848 member that is fenced by a refused commit for a deleted topic, or by a lost heartbeat response, probably resolves `latest` again for its other ranges without a commit.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.

@@ -20,4 +20,4 @@ The two messages are new in 0.3, so no release is affected.
 
 **Open:** By reading, a fragment that ends in a lower term than the voter's own stale branch is not attached, although it stays on the disk.
 
-**Test:** `DamagedLogTest.keepsOnlyIntactCopyInsteadOfFetchingStaleBranchOfHigherTerm` and `fetchesMissingEntryAfterContactWithStaleBranchOfHigherTerm` failed without the fix. It was not run on real processes.
+**Test:** `DamagedLogTest.keepsOnlyIntactCopyInsteadOfFetchingStaleBranchOfHigherTerm` and `fetchesMissingEntryAfterContactWithStaleBranchOfHigherTerm` failed without the fix. On real processes, 37 rounds of damage on two voters all recovered, but none was aimed at a stale branch.

@@ -131,7 +131,10 @@ final class HolderSearch {
                                   .setCopy(
                                       context
                                           .copyTombstones()
-                                          .mergeCopies(group, release.getCopy(), value.getCopy()))
+                                          .mergeCopies(
+                                              request.getGroup(),
+                                              release.getCopy(),
+                                              value.getCopy()))
                                   .build()
                               : value));
           if (release.hasNextHolder()
