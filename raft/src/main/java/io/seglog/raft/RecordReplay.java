@@ -4,6 +4,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Rebuilds one member's {@link StoredState} from its records and its snapshot. */
 public final class RecordReplay {
+  private final long snapshotIndex;
   private final RaftLog log = new RaftLog();
   private HardState hardState = HardState.getDefaultInstance();
 
@@ -24,6 +26,14 @@ public final class RecordReplay {
 
   /** The entries since the last skipped record. */
   private @Nullable RaftLog openFragment;
+
+  /**
+   * {@code snapshotIndex} is the last index of the snapshot that {@link #finishReplay} will get.
+   * The log retains no command through that index, because the result contains none of them.
+   */
+  public RecordReplay(long snapshotIndex) {
+    this.snapshotIndex = snapshotIndex;
+  }
 
   /** Returns the hard state of {@code record}, and its last position as the base position. */
   public static RaftRecord summarizeRecord(RaftRecord record) {
@@ -64,7 +74,10 @@ public final class RecordReplay {
                 .formatted(firstIndex, log.getBaseIndex() + 1, log.getLastIndex() + 1));
       }
       log.truncateAfter(firstIndex - 1);
-      record.getEntriesList().forEach(log::appendEntry);
+      for (RaftEntry entry : record.getEntriesList()) {
+        boolean isCovered = entry.hasCommand() && log.getLastIndex() < snapshotIndex;
+        log.appendEntry(isCovered ? entry.toBuilder().clearCommand().build() : entry);
+      }
     }
   }
 
@@ -105,6 +118,11 @@ public final class RecordReplay {
    * or damaged. The checkpoint of the result must replace the records before another is written.
    */
   public StoredState finishReplay(RaftSnapshot snapshot) {
+    if (snapshot.getLastIndex() < snapshotIndex) {
+      throw new IllegalArgumentException(
+          "snapshot has lastIndex=%d; expected at least snapshotIndex=%d"
+              .formatted(snapshot.getLastIndex(), snapshotIndex));
+    }
     closeFragment();
     StoredState state = combineWithSnapshot(snapshot);
     fragments.removeIf(fragment -> fragment.getEntriesCount() == 0 || hardState.getComplete());

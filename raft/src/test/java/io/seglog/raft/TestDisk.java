@@ -38,7 +38,7 @@ record TestDisk(List<RaftRecord> records, RaftSnapshot snapshot) {
   }
 
   private RecordReplay replayRecords(int count) {
-    var replay = new RecordReplay();
+    var replay = new RecordReplay(snapshot.getLastIndex());
     records.subList(0, count).forEach(replay::applyRecord);
     return replay;
   }

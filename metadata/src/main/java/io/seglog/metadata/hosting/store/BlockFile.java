@@ -23,6 +23,44 @@ final class BlockFile implements Closeable {
     void writeTo(OutputStream output) throws IOException;
   }
 
+  /** Reads a file in aligned windows of {@link #MAX_TRANSFER_BYTES}, and retains only the last. */
+  private static final class WindowedSource implements BlockFormat.Source {
+    private final DiskFile file;
+    private final int fileSizeBytes;
+    private ByteBuffer window = ByteBuffer.allocate(0);
+    private int windowPosition;
+
+    WindowedSource(DiskFile file) throws IOException {
+      this.file = file;
+      fileSizeBytes = Math.toIntExact(file.getSizeBytes());
+    }
+
+    @Override
+    public int getSizeBytes() {
+      return fileSizeBytes;
+    }
+
+    @Override
+    public ByteBuffer readRegion(int position, int sizeBytes) throws IOException {
+      ByteBuffer region = ByteBuffer.allocate(sizeBytes);
+      while (region.hasRemaining()) {
+        int offset = loadWindow(position + region.position());
+        region.put(window.slice(offset, Math.min(region.remaining(), window.limit() - offset)));
+      }
+      return region.flip();
+    }
+
+    /** Returns the offset of {@code position} in the window. */
+    private int loadWindow(int position) throws IOException {
+      if (position < windowPosition || position - windowPosition >= window.limit()) {
+        windowPosition = position - position % MAX_TRANSFER_BYTES;
+        window = ByteBuffer.allocate(Math.min(MAX_TRANSFER_BYTES, fileSizeBytes - windowPosition));
+        file.read(window.duplicate(), windowPosition);
+      }
+      return position - windowPosition;
+    }
+  }
+
   private final DiskFile file;
   private final long salt;
   private long endPosition;
@@ -43,6 +81,14 @@ final class BlockFile implements Closeable {
         file.read(sliceTransfer(ByteBuffer.wrap(bytes), offset), offset);
       }
       return bytes;
+    }
+  }
+
+  /** Holds one block at a time, and reports a bad sector like damaged bytes. */
+  static void streamRuns(Disk disk, String path, BlockFormat.RunConsumer consumer)
+      throws IOException {
+    try (DiskFile file = new BadSectorMaskingFile(disk.openFile(path), disk, path)) {
+      BlockFormat.parseRuns(path, new WindowedSource(file), consumer);
     }
   }
 

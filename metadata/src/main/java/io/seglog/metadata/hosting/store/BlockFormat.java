@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The container format of the journal and of snapshot files.
@@ -42,6 +42,51 @@ final class BlockFormat {
    */
   record Contents(List<ByteString> blocks, boolean damaged) {}
 
+  /** The bytes of a file. */
+  interface Source {
+    int getSizeBytes();
+
+    /** Returns a region inside the file as a heap buffer at position 0, which never changes. */
+    ByteBuffer readRegion(int position, int sizeBytes) throws IOException;
+  }
+
+  /** Receives the runs of consecutive valid blocks in file order. */
+  interface RunConsumer {
+    void acceptBlock(ByteString block);
+
+    /** Ends a run after which a block that had been synced is invalid. */
+    void acceptDamage();
+  }
+
+  private record ArraySource(ByteBuffer bytes) implements Source {
+    @Override
+    public int getSizeBytes() {
+      return bytes.limit();
+    }
+
+    @Override
+    public ByteBuffer readRegion(int position, int sizeBytes) {
+      return bytes.slice(position, sizeBytes);
+    }
+  }
+
+  private static final class PrefixCollector implements RunConsumer {
+    private final List<ByteString> blocks = new ArrayList<>();
+    private boolean damaged;
+
+    @Override
+    public void acceptBlock(ByteString block) {
+      if (!damaged) {
+        blocks.add(block);
+      }
+    }
+
+    @Override
+    public void acceptDamage() {
+      damaged = true;
+    }
+  }
+
   private BlockFormat() {}
 
   static ByteBuffer encodeFileHeader(int version, long salt) {
@@ -64,58 +109,65 @@ final class BlockFormat {
    * @throws IOException if the file has an unsupported version
    */
   static Contents parseFile(String path, byte[] bytes) throws IOException {
-    return parseRuns(path, bytes).getFirst();
+    var prefix = new PrefixCollector();
+    parseRuns(path, new ArraySource(ByteBuffer.wrap(bytes)), prefix);
+    return new Contents(prefix.blocks, prefix.damaged);
   }
 
   /**
-   * Returns the valid prefix, and each later run of consecutive valid blocks. A later run includes
-   * its trailer.
+   * Passes the valid prefix, and each later run of consecutive valid blocks, to {@code consumer}. A
+   * later run includes its trailer.
    */
-  static List<Contents> parseRuns(String path, byte[] bytes) throws IOException {
-    ByteBuffer file = ByteBuffer.wrap(bytes);
-    if (bytes.length < FILE_HEADER_BYTES
-        || !file.slice(0, FILE_HEADER_BYTES)
-            .equals(encodeFileHeader(file.getInt(4), file.getLong(8)))) {
-      List<Contents> runs = new ArrayList<>(List.of(new Contents(List.of(), true)));
-      recoverChecksumMask(file)
-          .ifPresent(mask -> addRuns(bytes, mask, Disk.BLOCK_SIZE_BYTES, runs));
-      return runs;
+  static void parseRuns(String path, Source file, RunConsumer consumer) throws IOException {
+    ByteBuffer header = file.readRegion(0, Math.min(FILE_HEADER_BYTES, file.getSizeBytes()));
+    if (header.limit() < FILE_HEADER_BYTES
+        || !header.equals(encodeFileHeader(header.getInt(4), header.getLong(8)))) {
+      consumer.acceptDamage();
+      OptionalInt mask = recoverChecksumMask(file);
+      if (mask.isPresent()) {
+        scanRuns(file, mask.getAsInt(), Disk.BLOCK_SIZE_BYTES, /* followsDamage= */ true, consumer);
+      }
+      return;
     }
-    int version = file.getInt(4);
+    int version = header.getInt(4);
     if (version != UNALIGNED_VERSION && version != VERSION) {
       throw new IOException(
           "file %s has version=%d; expected %d or %d"
               .formatted(path, version, UNALIGNED_VERSION, VERSION));
     }
     int alignmentBytes = version == UNALIGNED_VERSION ? 1 : Disk.BLOCK_SIZE_BYTES;
-    List<Contents> runs = new ArrayList<>();
-    addRuns(bytes, getChecksumMask(encodeEndMarker(file.getLong(8), 0), 0), alignmentBytes, runs);
-    return runs;
+    int mask = getChecksumMask(encodeEndMarker(header.getLong(8), 0), 0);
+    scanRuns(file, mask, alignmentBytes, /* followsDamage= */ false, consumer);
   }
 
-  private static void addRuns(
-      byte[] bytes, int checksumMask, int alignmentBytes, List<Contents> runs) {
-    ByteBuffer file = ByteBuffer.wrap(bytes);
+  private static void scanRuns(
+      Source file,
+      int checksumMask,
+      int alignmentBytes,
+      boolean followsDamage,
+      RunConsumer consumer)
+      throws IOException {
     int position = alignUp(FILE_HEADER_BYTES, alignmentBytes);
-    while (position >= 0) {
-      List<ByteString> blocks = new ArrayList<>();
-      while (isValidBlock(file, checksumMask, position)) {
-        blocks.add(getPayload(bytes, position));
-        position = alignUp(position + BLOCK_HEADER_BYTES + blocks.getLast().size(), alignmentBytes);
+    while (true) {
+      ByteString block = readValidBlock(file, checksumMask, position);
+      if (block != null) {
+        consumer.acceptBlock(block);
+        position = alignUp(position + BLOCK_HEADER_BYTES + block.size(), alignmentBytes);
+        continue;
       }
-      if (!runs.isEmpty() && hasTrailer(file, checksumMask, position)) {
-        blocks.add(getPayload(bytes, position + BLOCK_HEADER_BYTES));
+      ByteString trailer = followsDamage ? readTrailer(file, checksumMask, position) : null;
+      if (trailer != null) {
+        consumer.acceptBlock(trailer);
       }
       // A header is written only after all earlier blocks are synced, so a later one proves damage.
-      position =
-          IntStream.iterate(
-                  position + alignmentBytes,
-                  laterPosition -> laterPosition < bytes.length,
-                  laterPosition -> laterPosition + alignmentBytes)
-              .filter(laterPosition -> isValidHeader(file, checksumMask, laterPosition))
-              .findFirst()
-              .orElse(-1);
-      runs.add(new Contents(blocks, position >= 0));
+      do {
+        position += alignmentBytes;
+        if (position >= file.getSizeBytes()) {
+          return;
+        }
+      } while (readValidHeader(file, checksumMask, position) == null);
+      consumer.acceptDamage();
+      followsDamage = true;
     }
   }
 
@@ -124,55 +176,62 @@ final class BlockFormat {
   }
 
   /** A CRC is affine, so a salt changes the checksum of every header by the same XOR mask. */
-  private static int getChecksumMask(ByteBuffer file, int headerPosition) {
-    ByteBuffer unsalted =
-        encodeHeader(
-            0, headerPosition, file.getInt(headerPosition), file.getInt(headerPosition + 4));
-    return unsalted.getInt(8) ^ file.getInt(headerPosition + 8);
+  private static int getChecksumMask(ByteBuffer header, int position) {
+    return encodeHeader(0, position, header.getInt(0), header.getInt(4)).getInt(8)
+        ^ header.getInt(8);
   }
 
   /** Returns the mask on which the last end marker and its trailer agree. */
-  private static OptionalInt recoverChecksumMask(ByteBuffer file) {
-    for (int sectorIndex = file.limit() / Disk.BLOCK_SIZE_BYTES - 1;
+  private static OptionalInt recoverChecksumMask(Source file) throws IOException {
+    for (int sectorIndex = file.getSizeBytes() / Disk.BLOCK_SIZE_BYTES - 1;
         sectorIndex > 0;
         sectorIndex--) {
       int position = sectorIndex * Disk.BLOCK_SIZE_BYTES;
-      int checksumMask = getChecksumMask(file, position);
-      if (hasTrailer(file, checksumMask, position)) {
+      int checksumMask = getChecksumMask(file.readRegion(position, BLOCK_HEADER_BYTES), position);
+      if (readTrailer(file, checksumMask, position) != null) {
         return OptionalInt.of(checksumMask);
       }
     }
     return OptionalInt.empty();
   }
 
-  private static boolean hasTrailer(ByteBuffer file, int checksumMask, int position) {
-    return isValidHeader(file, checksumMask, position)
-        && file.getInt(position) == END_MARKER_LENGTH
-        && isValidBlock(file, checksumMask, position + BLOCK_HEADER_BYTES);
+  private static @Nullable ByteString readTrailer(Source file, int checksumMask, int position)
+      throws IOException {
+    ByteBuffer header = readValidHeader(file, checksumMask, position);
+    return header != null && header.getInt(0) == END_MARKER_LENGTH
+        ? readValidBlock(file, checksumMask, position + BLOCK_HEADER_BYTES)
+        : null;
   }
 
-  private static ByteString getPayload(byte[] bytes, int position) {
-    return UnsafeByteOperations.unsafeWrap(
-        bytes, position + BLOCK_HEADER_BYTES, ByteBuffer.wrap(bytes).getInt(position));
-  }
-
-  private static boolean isValidBlock(ByteBuffer file, int checksumMask, int position) {
-    if (!isValidHeader(file, checksumMask, position)) {
-      return false;
+  private static @Nullable ByteString readValidBlock(Source file, int checksumMask, int position)
+      throws IOException {
+    ByteBuffer header = readValidHeader(file, checksumMask, position);
+    if (header == null) {
+      return null;
     }
-    int length = file.getInt(position);
+    int length = header.getInt(0);
     int payloadPosition = position + BLOCK_HEADER_BYTES;
-    return length >= 0
-        && length <= file.limit() - payloadPosition
-        && computeChecksum(file.slice(payloadPosition, length)) == file.getInt(position + 4);
+    if (length < 0 || length > file.getSizeBytes() - payloadPosition) {
+      return null;
+    }
+    ByteBuffer payload = file.readRegion(payloadPosition, length);
+    return computeChecksum(payload) == header.getInt(4)
+        ? UnsafeByteOperations.unsafeWrap(payload.array(), payload.arrayOffset(), length)
+        : null;
   }
 
-  private static boolean isValidHeader(ByteBuffer file, int checksumMask, int position) {
-    return position <= file.limit() - BLOCK_HEADER_BYTES
-        && file.getInt(position) >= END_MARKER_LENGTH
-        // Skips the checksum for each position of the preallocated zeros.
-        && (file.getLong(position) != 0 || file.getInt(position + Long.BYTES) != 0)
-        && getChecksumMask(file, position) == checksumMask;
+  private static @Nullable ByteBuffer readValidHeader(Source file, int checksumMask, int position)
+      throws IOException {
+    if (position > file.getSizeBytes() - BLOCK_HEADER_BYTES) {
+      return null;
+    }
+    ByteBuffer header = file.readRegion(position, BLOCK_HEADER_BYTES);
+    boolean isValid =
+        header.getInt(0) >= END_MARKER_LENGTH
+            // Skips the checksum for each position of the preallocated zeros.
+            && (header.getLong(0) != 0 || header.getInt(Long.BYTES) != 0)
+            && getChecksumMask(header, position) == checksumMask;
+    return isValid ? header : null;
   }
 
   static ByteBuffer encodeHeader(long salt, long position, int length, int payloadChecksum) {

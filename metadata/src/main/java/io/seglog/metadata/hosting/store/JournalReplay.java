@@ -12,14 +12,16 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Replays a journal. A shard that may have had a record in a damaged block is marked as incomplete.
  * The summaries in later blocks preserve its hard state and its log's end.
  */
-final class JournalReplay {
+final class JournalReplay implements BlockFormat.RunConsumer {
   private final Map<Integer, RecordReplay> replays;
+  private final IntToLongFunction snapshotIndexByShard;
   private final Set<Integer> incompleteShardIds = new TreeSet<>();
 
   /**
@@ -30,44 +32,53 @@ final class JournalReplay {
 
   private long lastSequence;
   private boolean followsDamage;
+  private boolean damaged;
+  private boolean malformed;
 
-  private JournalReplay(Map<Integer, RecordReplay> replays) {
+  /**
+   * Adds the records to {@code replays}. {@code snapshotIndexByShard} returns the last index of a
+   * shard's intact snapshot, or 0.
+   */
+  JournalReplay(Map<Integer, RecordReplay> replays, IntToLongFunction snapshotIndexByShard) {
     this.replays = replays;
+    this.snapshotIndexByShard = snapshotIndexByShard;
   }
 
-  /** Adds the records to {@code replays}, and returns false if synced records are missing. */
-  static boolean replayRuns(List<BlockFormat.Contents> runs, Map<Integer, RecordReplay> replays) {
-    var replay = new JournalReplay(replays);
-    boolean isAttributed;
-    try {
-      isAttributed = replay.applyRuns(runs);
-    } catch (InvalidProtocolBufferException | MalformedDataException e) {
-      isAttributed = false;
+  @Override
+  public void acceptBlock(ByteString block) {
+    if (malformed) {
+      return;
     }
+    try {
+      JournalBatch batch = JournalBatch.parseFrom(block);
+      if (followsDamage) {
+        skipDamagedBatches(batch);
+        followsDamage = false;
+      }
+      applyBatch(batch);
+    } catch (InvalidProtocolBufferException | MalformedDataException e) {
+      malformed = true;
+    }
+  }
+
+  @Override
+  public void acceptDamage() {
+    damaged = true;
+    followsDamage = true;
+  }
+
+  /** Call it after the last block. Returns false if synced records are missing. */
+  boolean finishReplay() {
+    // Only a block after the last damage identifies the affected shards.
+    boolean isAttributed = !malformed && !followsDamage;
     for (Map.Entry<Integer, RecordReplay> entry : replays.entrySet()) {
       if (!isAttributed
-          || replay.incompleteShardIds.contains(entry.getKey())
-          || replay.lacksSummary(entry.getKey())) {
+          || incompleteShardIds.contains(entry.getKey())
+          || lacksSummary(entry.getKey())) {
         entry.getValue().markIncomplete();
       }
     }
-    return isAttributed && !runs.getFirst().damaged();
-  }
-
-  /** Returns false if no block follows the last damage. */
-  private boolean applyRuns(List<BlockFormat.Contents> runs) throws InvalidProtocolBufferException {
-    for (BlockFormat.Contents run : runs) {
-      for (ByteString block : run.blocks()) {
-        JournalBatch batch = JournalBatch.parseFrom(block);
-        if (followsDamage) {
-          skipDamagedBatches(batch);
-          followsDamage = false;
-        }
-        applyBatch(batch);
-      }
-      followsDamage |= run.damaged();
-    }
-    return !followsDamage;
+    return isAttributed && !damaged;
   }
 
   private void skipDamagedBatches(JournalBatch nextBatch) {
@@ -85,7 +96,7 @@ final class JournalReplay {
   }
 
   private RecordReplay createReplay(int shardId) {
-    var replay = new RecordReplay();
+    var replay = new RecordReplay(snapshotIndexByShard.applyAsLong(shardId));
     if (summarizedShardIds != null) {
       replay.skipUnknownRecords();
     }

@@ -12,11 +12,11 @@ import io.seglog.runtime.disk.Disk;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -49,20 +49,31 @@ final class RaftFiles {
     disk.syncDirectory("");
     // A process may have stopped between the rename of a snapshot and this sync.
     disk.syncDirectory(RaftStore.DIRECTORY);
-    SortedMap<Integer, RecordReplay> replays = new TreeMap<>();
-    if (disk.exists(JOURNAL_PATH) && !JournalReplay.replayRuns(readJournal(), replays)) {
-      damageListener.accept(JOURNAL_PATH);
-    }
+    // The snapshots come first, so that the replay can release the commands that they cover.
+    SortedMap<Integer, RaftSnapshot> snapshots = new TreeMap<>();
     for (String name : disk.listDirectory(RaftStore.DIRECTORY)) {
       Matcher matcher = SNAPSHOT_NAME.matcher(name);
       if (matcher.matches()) {
-        replays.putIfAbsent(Integer.parseInt(matcher.group(1)), new RecordReplay());
+        int shardId = Integer.parseInt(matcher.group(1));
+        snapshots.put(shardId, readSnapshot(shardId));
       }
     }
-    SortedMap<Integer, StoredState> states = new TreeMap<>();
-    for (Map.Entry<Integer, RecordReplay> replay : replays.entrySet()) {
-      states.put(replay.getKey(), replay.getValue().finishReplay(readSnapshot(replay.getKey())));
+    IntFunction<RaftSnapshot> snapshotByShard =
+        shardId -> snapshots.getOrDefault(shardId, RaftSnapshot.EMPTY);
+    SortedMap<Integer, RecordReplay> replays = new TreeMap<>();
+    if (disk.exists(JOURNAL_PATH)) {
+      var replay =
+          new JournalReplay(replays, shardId -> snapshotByShard.apply(shardId).getLastIndex());
+      BlockFile.streamRuns(disk, JOURNAL_PATH, replay);
+      if (!replay.finishReplay()) {
+        damageListener.accept(JOURNAL_PATH);
+      }
     }
+    snapshots.forEach((shardId, snapshot) ->
+        replays.putIfAbsent(shardId, new RecordReplay(snapshot.getLastIndex())));
+    SortedMap<Integer, StoredState> states = new TreeMap<>();
+    replays.forEach((shardId, replay) ->
+        states.put(shardId, replay.finishReplay(snapshotByShard.apply(shardId))));
     return states;
   }
 
@@ -111,10 +122,6 @@ final class RaftFiles {
 
   static String getSnapshotPath(int shardId) {
     return RaftStore.DIRECTORY + "/" + SNAPSHOT_PREFIX + shardId;
-  }
-
-  private List<BlockFormat.Contents> readJournal() throws IOException {
-    return BlockFormat.parseRuns(JOURNAL_PATH, BlockFile.readFile(disk, JOURNAL_PATH));
   }
 
   private RaftSnapshot readSnapshot(int shardId) throws IOException {
