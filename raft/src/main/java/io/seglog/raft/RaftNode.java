@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Quorum} defines how such replies count.
  */
 public final class RaftNode {
+  /** Divides the compaction threshold while memory is low. */
+  private static final int LOW_MEMORY_LOG_DIVISOR = 5;
+
   private final LocalMember local;
   private final RaftLog log;
   private final Election election;
@@ -31,6 +34,10 @@ public final class RaftNode {
   private @Nullable Leader leader;
   private @Nullable Follower follower;
   private boolean compacting;
+  private boolean lowMemory;
+
+  /** The log's end at the last compaction. A later entry is durable only after that snapshot. */
+  private long lastIndexAtCompaction;
 
   /**
    * Starts from {@code stored}, whose snapshot the owner must restore into the application. {@code
@@ -124,6 +131,16 @@ public final class RaftNode {
   /** A member with low priority campaigns last, and is reported as unhealthy to its leader. */
   public void setLowPriority(boolean lowPriority) {
     local.setLowPriority(lowPriority);
+  }
+
+  /** A member with low memory keeps a shorter log, and therefore writes more snapshots. */
+  public void setLowMemory(boolean lowMemory) {
+    this.lowMemory = lowMemory;
+  }
+
+  /** Returns the encoded size of the stored snapshot. */
+  public long getSnapshotBytes() {
+    return local.storage.getSnapshotBytes();
   }
 
   public boolean isLeader() {
@@ -340,8 +357,12 @@ public final class RaftNode {
     // Members reach different thresholds, so a large write delays the logs of only a minority.
     long snapshotBytes = local.storage.getSnapshotBytes();
     long jitterBytes = Math.floorMod(local.incarnation, snapshotBytes / 2 + 1);
-    long thresholdBytes =
-        Math.max(local.options.minCompactionBytes(), snapshotBytes * 3 / 4 + jitterBytes);
+    long targetBytes = snapshotBytes * 3 / 4 + jitterBytes;
+    // An early snapshot must not share the heap with the previous one, which a slow disk retains.
+    if (lowMemory && local.storage.getDurableIndex() > lastIndexAtCompaction) {
+      targetBytes /= LOW_MEMORY_LOG_DIVISOR;
+    }
+    long thresholdBytes = Math.max(local.options.minCompactionBytes(), targetBytes);
     if (compacting
         || log.getSizeBytes(previousIndex, local.getAppliedIndex()) <= thresholdBytes
         || local.storage.getDurableIndex() <= previousIndex) {
@@ -359,6 +380,7 @@ public final class RaftNode {
       return;
     }
     local.storage.writeSnapshot(snapshot);
+    lastIndexAtCompaction = log.getLastIndex();
     local.driver.countEvent(RaftEvent.SNAPSHOTS_CREATED);
     log.compactThrough(
         leader == null

@@ -88,6 +88,52 @@ class LogReplicationTest {
   }
 
   @Test
+  void keepsShortLogWhileMemoryIsLow() {
+    TestGroup group = createGroupWithLargeSnapshots();
+    long maxLogBytes = 0;
+    long maxLowMemoryLogBytes = 0;
+
+    for (int count = 0; count < 200; count++) {
+      group.commitCommands('A', "ABC", 1);
+      maxLowMemoryLogBytes = Math.max(maxLowMemoryLogBytes, group.getNode('B').getLogSizeBytes());
+      maxLogBytes = Math.max(maxLogBytes, group.getNode('C').getLogSizeBytes());
+    }
+
+    assertThat(maxLowMemoryLogBytes).isLessThan(group.getNode('B').getSnapshotBytes() / 3);
+    assertThat(maxLogBytes).isGreaterThan(group.getNode('C').getSnapshotBytes() / 2);
+    group.assertConvergence("ABC");
+  }
+
+  @Test
+  void encodesNoEarlySnapshotUntilPreviousOneIsDurable() {
+    TestGroup group = createGroupWithLargeSnapshots();
+    TestMember follower = group.getMember('B');
+    follower.diskHung = true;
+    group.commitCommands('A', "ABC", 35);
+    long snapshotBytes = follower.node.getSnapshotBytes();
+    // The second 35 entries precede the snapshot's write, and exceed the lowered threshold.
+    group.commitCommands('A', "ABC", 35);
+    follower.diskHung = false;
+    while (follower.node.getSnapshotBytes() == snapshotBytes) {
+      assertThat(follower.completeWrite()).isTrue();
+    }
+    snapshotBytes = follower.node.getSnapshotBytes();
+
+    group.exchangeMessages("B");
+
+    assertThat(follower.node.getLogSizeBytes()).isGreaterThan(snapshotBytes / 4);
+    assertThat(follower.node.getSnapshotBytes()).isEqualTo(snapshotBytes);
+  }
+
+  /** Only B is low on memory. */
+  private static TestGroup createGroupWithLargeSnapshots() {
+    var group = new TestGroup("ABC", new RaftOptions(1, 1500, 1 << 20), 1);
+    group.getNode('B').setLowMemory(true);
+    group.commitCommands('A', "ABC", 1000);
+    return group;
+  }
+
+  @Test
   void batchesProposalsAndLimitsEntriesInFlight() {
     var group = new TestGroup("ABC", TestGroup.SMALL_LOG_OPTIONS, 1);
     IntStream.range(0, 100)

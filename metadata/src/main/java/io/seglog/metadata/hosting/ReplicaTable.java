@@ -29,6 +29,7 @@ import io.seglog.runtime.rpc.RpcNode;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -150,9 +151,11 @@ final class ReplicaTable implements RaftStore.Owner {
     context.transport().onTick();
     // An election would add to the congestion that made the leader late.
     boolean isFollowerTick = tick % context.membership().getFailoverSlowdown() == 0;
+    boolean lowMemory = estimatePeakLogBytes() > factory.computeLogBudgetBytes();
     for (ShardReplica<?> replica : getReplicas()) {
       replica.updateNode(node -> {
         node.setLowPriority(lowPriority);
+        node.setLowMemory(lowMemory);
         if (isFollowerTick || node.isLeader()) {
           node.onTick(tick);
         }
@@ -163,6 +166,15 @@ final class ReplicaTable implements RaftStore.Owner {
         sendMembershipQueries(replica.getShardId(), tick / MEMBERSHIP_QUERY_TICKS);
       }
     }
+  }
+
+  /** Each log grows to at most 125% of its snapshot, and one snapshot is encoded at a time. */
+  private long estimatePeakLogBytes() {
+    LongSummaryStatistics snapshotBytes =
+        getReplicas().stream()
+            .mapToLong(replica -> replica.getNode().getSnapshotBytes())
+            .summaryStatistics();
+    return snapshotBytes.getSum() * 5 / 4 + Math.max(0, snapshotBytes.getMax());
   }
 
   @Override

@@ -17,6 +17,11 @@ public interface ShardApplication<R> {
 
     /** Returns the highest command version that this release can apply. */
     int getMaxCommandVersion();
+
+    /** Returns the heap that the applications leave to the Raft logs and one encoded snapshot. */
+    default long computeLogBudgetBytes() {
+      return Long.MAX_VALUE;
+    }
   }
 
   /** Applies a committed command deterministically. */

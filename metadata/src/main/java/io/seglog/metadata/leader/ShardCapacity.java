@@ -84,6 +84,14 @@ final class ShardCapacity {
     return Math.min(computeShareBytes() / OFFSET_SHARE_DIVISOR, maxOffsetBytes);
   }
 
+  /**
+   * Returns the heap for Raft logs and a snapshot beside {@code usedBytes} of shard state. Together
+   * they get twice {@code metadata.state.bytes}, which by default is at most {@code state.bytes}.
+   */
+  long computeLogBudgetBytes(long usedBytes) {
+    return 2 * Math.min(stateBytes, Long.MAX_VALUE / 2) - usedBytes;
+  }
+
   /** Lets the three request histories together take a quarter of the share. */
   long computeMaxHistoryEntryCount() {
     return Math.max(1, computeShareBytes() / 4 / (3 * HISTORY_ENTRY_SIZE_BYTES));

@@ -40,7 +40,7 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
         .registerGauge(
             "shard_state_bytes",
             "Estimated heap of the hosted shards.",
-            () -> shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum());
+            this::estimateTotalStateBytes);
     // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges'
     // contents.
     rpc.getEnvironment()
@@ -85,6 +85,15 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   @Override
   public int getMaxCommandVersion() {
     return ShardState.COMMAND_VERSION;
+  }
+
+  @Override
+  public long computeLogBudgetBytes() {
+    return context.capacity().computeLogBudgetBytes(estimateTotalStateBytes());
+  }
+
+  private long estimateTotalStateBytes() {
+    return shardsById.values().stream().mapToLong(HostedShard::estimateStateBytes).sum();
   }
 
   /** Returns the topics in the local replica of a shard, without confirming that it is current. */

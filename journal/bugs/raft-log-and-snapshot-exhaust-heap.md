@@ -1,0 +1,24 @@
+# A full shard's Raft log and next snapshot exhaust a small heap
+
+**Status:** partly fixed. Open for offset metadata of thousands of non-ASCII characters.
+
+**Found by:** the model-run check of the core.
+
+**Symptom:** One shard held 20,519 long-named topics and 800 or more offsets with 4,000 characters of metadata, which clients kept committing. One or two of three brokers with 96 MiB
+(48 MiB of heap) exited with `OutOfMemoryError`. They started again.
+
+**Cause:** A log grew to 75% to 125% of the last snapshot, whatever heap was left, and the next snapshot is encoded in the heap. In a heap dump, the log took 11 MB when the encoder failed
+halfway through a snapshot of 10 MB. Counting the log toward `state.bytes` does not help, because commits that overwrite offsets add no state and are not refused.
+
+**Fix:** If the shards' state, their full logs and the largest snapshot would exceed twice `metadata.state.bytes`, the broker compacts at a fifth of the usual threshold. Such an early
+snapshot waits until the previous one is durable. Other brokers compact as before. No format changes.
+
+**Failed attempts:** The shorter log does not suffice for metadata of 4,000 characters that take three bytes each in UTF-8: two of three brokers exited in one run, with snapshots of 13 to 15 MiB.
+With 1,300 such characters (12 MiB), none did. A full fix streams the snapshot to its file and to followers instead of holding it.
+
+**Cost:** A broker in that state writes up to five times as many snapshots (about four times with 600 offsets). A member that was down needs a snapshot sooner.
+On a shard at its offset limit, one Kafka offset reset got no answer for 15 s around a broker's pause or kill, in 3 of 8 runs with the fix on an overloaded machine.
+That happened in 0 of 6 runs without the fix, which had twice the heap. The cause is not established.
+
+**Test:** `LogReplicationTest.keepsShortLogWhileMemoryIsLow` fails without the lower threshold, and `encodesNoEarlySnapshotUntilPreviousOneIsDurable` without the wait.
+On real processes with commits for 1,600 topics, brokers exited in 2 of 2 runs without the fix and in 0 of 4 with it, including runs that paused or killed a broker. The open case needs a real heap, and has no test.
