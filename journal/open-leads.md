@@ -28,6 +28,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible outage
 
+- Read: the replay of a damaged Raft journal keeps all entries after the damage in memory, also those that a snapshot covers.
 - Seen twice: after a topic was recreated, KafkaJS sends in a later shard outage failed with `BROKER_NOT_AVAILABLE`, although its segment was intact. The brokers had probably cached the deleted id.
 - Seen twice: the leader of a kafka-python 2.3 group stayed without its assignment after a recreation or a full restart. By its source, it never completes a join that a metadata change starts and that outlasts the poll.
 - Seen once each on busy CPUs, and not traced: a Streams restore stalled for 18 s until a killed broker returned; Java 2.8 with `client.rack` threw a `NullPointerException`; two groups stalled for 90 s during continuous faults.
