@@ -20,14 +20,15 @@ With eight such topics at a time, two of three did within 20 s, also after the f
 | The store's checkpoint copies every changed replica three times. | 8 MB for 23,000 replicas |
 
 **Fix:** Tables report each change to a `ProducerUsage`, on leaders and followers, which also reserves their encoded copies. `AtomicFile` streams its payload.
-`StateMemory` counts the logs, one snapshot and the store's next checkpoint, and takes no segments once the persistent state exceeds `state.bytes` by a reserve. `RangeSweeper` drops obsolete rolls. No format changes.
+`StateMemory` counts the logs, one snapshot and the store's next checkpoint, and takes no segments once the persistent state exceeds `state.bytes` by a reserve. Many new replicas force a checkpoint. `RangeSweeper` drops obsolete rolls. No format changes.
 
 **Failed attempts:** Without the followers' producer checkpoints, brokers still exited. With exact tables and logs alone, they exited after 20 s; with streamed checkpoints too, one
 did after 90 s. With one shard, one exited until the snapshot was reserved, and with 150 topics created beforehand, until the store's checkpoint was. Idle ranges were suspected of keeping their producer snapshots, but do not.
+Without the forced checkpoint, small records never released its reserve: at 128 MiB, with 33,000 segments and a killed broker, 3,156 of 7,000 existing ranges took no appends, against none before the reserve.
 
 **Cost:** A broker is full earlier: 16 producers per range count about 640 bytes each on three replicas, instead of 320, and a replica that changed since the last checkpoint counts twice. Beyond the reserve, existing ranges get no new segment until
 memory is freed. A leader still admits producers by its own memory only, so a follower with a much smaller heap is not protected from them. Deleted replicas stay in memory, uncounted, until the next checkpoint.
 
-**Test:** The four cases of `ProducerMemoryTest`, `LeaderMemoryTest.opensNoSegmentWhilePersistentStateExceedsItsReserve`, `reservesMemoryForCheckpointOfNewReplicas` and `AtomicFileTest.writesLargePayloadWithoutBufferingIt`
+**Test:** The four cases of `ProducerMemoryTest`, `LeaderMemoryTest.opensNoSegmentWhilePersistentStateExceedsItsReserve`, `reservesMemoryForCheckpointOfNewReplicas`, `releasesCheckpointReserveWithoutFurtherAppends` and `AtomicFileTest.writesLargePayloadWithoutBufferingIt`
 fail without their fixes. On three real brokers, one run each, none exited: 150 s of eight topics at a time at 96, 128 and 256 MiB,
 240 s on 150 existing topics at 96 MiB, and 90 s with one shard at 96 MiB. After the first run, deleting 20 topics let a new producer append.

@@ -276,11 +276,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     log.handleTick();
     indexer.writeDueIndexes();
     space.handleTick();
-    // A full store gets no appends, which would otherwise lead to the next checkpoint.
+    // A full store or broker gets no appends, which would otherwise lead to the next checkpoint.
     if (inventory.files.tickCount % FORCED_CHECKPOINT_PERIOD_TICKS == 0
-        && space.isLow()
         && !log.isHung()
-        && checkpointer.requestCheckpointForGarbage()) {
+        && ((space.isLow() && checkpointer.requestCheckpointForGarbage())
+            || checkpointer.requestCheckpointForNewReplicas())) {
       log.completeFile();
     }
     cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.storage.StorageSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -106,6 +107,30 @@ class LeaderMemoryTest {
     fixture.runSeconds(60);
 
     assertThat(sumMetric(brokers, "storage_checkpoint_reserve_bytes")).isZero();
+  }
+
+  /** The records never fill a log file, and a full broker would get no further ones. */
+  @Test
+  void releasesCheckpointReserveWithoutFurtherAppends() {
+    int rangeCount = 5000;
+    var fixture =
+        new ClusterFixture(
+            3,
+            settings ->
+                settings
+                    .withValue(BrokerSettings.DATA_LOOP_COUNT, "1")
+                    .withValue(StorageSettings.FILE_BYTES, "64MiB")
+                    .withValue(StorageSettings.RESERVED_BYTES, "256MiB")
+                    .withValue(StorageSettings.CACHE_BYTES, "8MiB"));
+    fixture.<TopicInfo>requireSuccess(
+        done -> fixture.admin.createTopic(TOPIC, rangeCount, Map.of(), done));
+
+    RangeAppender.appendToEachRange(fixture, TOPIC, rangeCount, 10);
+    fixture.runSeconds(10);
+
+    List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
+    assertThat(sumMetric(brokers, "storage_checkpoint_reserve_bytes"))
+        .isLessThan(sumMetric(brokers, "storage_state_bytes") / 2);
   }
 
   /** Stored replicas and shard state are each below their own limit. */

@@ -34,6 +34,14 @@ public record StoreLimits(
   }
 
   /**
+   * Returns how many new replicas force a checkpoint. With the default cache, their copies take a
+   * 32nd of the heap.
+   */
+  public long getMaxNewReplicaCount() {
+    return Math.max(4096, cacheBytes / 4096);
+  }
+
+  /**
    * Returns the alignment that lets a buffer consist of huge pages, unless memory is scarce. A
    * device request then has one memory segment instead of hundreds, which can double the write
    * bandwidth.

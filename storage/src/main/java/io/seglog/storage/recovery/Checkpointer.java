@@ -38,6 +38,9 @@ public final class Checkpointer {
   /** The first log file that no requested checkpoint covers. */
   private long firstReplayNumber;
 
+  /** The number of the first replica that no requested checkpoint covers. */
+  private long firstNewSegmentNumber;
+
   private boolean isCheckpointForced;
 
   /** Set while a task runs, and permanently once one has failed. Confined to the worker. */
@@ -50,6 +53,7 @@ public final class Checkpointer {
       Consumer<IOException> errorHandler) {
     this.context = context;
     inventory = store.inventory();
+    firstNewSegmentNumber = inventory.getNextSegmentNumber();
     catalogFiles = store.catalogFiles();
     this.worker = worker;
     this.errorHandler = errorHandler;
@@ -68,6 +72,18 @@ public final class Checkpointer {
     return isCheckpointForced;
   }
 
+  /**
+   * Makes the next file completion a checkpoint if many replicas were created after the last one.
+   * Only a checkpoint releases the heap that is reserved for them. Returns whether it did.
+   */
+  public boolean requestCheckpointForNewReplicas() {
+    boolean isDue =
+        inventory.getNextSegmentNumber() - firstNewSegmentNumber
+            >= context.limits().getMaxNewReplicaCount();
+    isCheckpointForced |= isDue;
+    return isDue;
+  }
+
   /** Captures the state at the end of {@code file}. The result stores it, once that is durable. */
   public Runnable prepareFileCompletion(DataFile file) {
     file.completionTick = inventory.files.tickCount;
@@ -81,6 +97,7 @@ public final class Checkpointer {
     }
     isCheckpointForced = false;
     firstReplayNumber = file.name.number() + 1;
+    firstNewSegmentNumber = inventory.getNextSegmentNumber();
     CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(firstReplayNumber);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
