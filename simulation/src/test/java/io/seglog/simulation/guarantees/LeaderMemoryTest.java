@@ -151,7 +151,9 @@ class LeaderMemoryTest {
     }
     fixture.runSeconds(3);
 
-    assertThat(RangeAppender.tryAppendToEachRange(fixture, TOPIC, 1, 10)).hasSize(1);
+    assertThat(RangeAppender.tryAppendToEachRange(fixture, TOPIC, 1, 10))
+        .singleElement()
+        .satisfies(failure -> assertThat(failure.getMessage()).contains("state.bytes"));
     assertThat(fixture.getHealth().getProblemsList())
         .anyMatch(problem -> problem.getDescription().contains("state.bytes"));
 
