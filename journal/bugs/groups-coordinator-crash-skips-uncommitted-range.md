@@ -12,6 +12,8 @@ The copy had the positions of `EmptyRanges`, but OffsetFetch returned them only 
 **Fix:** A coordinator that restores a copy marks its positions as lost, and OffsetFetch returns marked positions. They end once the group is empty and awaits no earlier
 member, or if the shard shows that the copy was stale. A position is the offset at which its range was empty, so it skips nothing under any policy.
 The copy is now sent when the ranges have been checked and the first member has its assignment, and not at the next tick.
+If the crashed coordinator returns before any member, its successor keeps the restored topics as a copy. It used to discard them with the empty group, and members
+that were processing a long batch skipped records (`keepsPositionIfCoordinatorReturnsBeforeMember`).
 
 **Failed attempts:** None was built for a range with earlier records. No offset is right for both policies, which the coordinator does not know: the first one gives a
 `latest` member the whole history, and the end at the assignment makes an `earliest` member skip it. Continuing those members from the copy is not safe as it stands: the shards

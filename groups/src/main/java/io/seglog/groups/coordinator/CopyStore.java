@@ -114,6 +114,13 @@ final class CopyStore {
     var _ = storeCopy(copy, /* isPersisted= */ true);
   }
 
+  void storeCopyIfAbsent(String group, GroupSnapshot snapshot) {
+    if (!entriesByGroup.containsKey(group)) {
+      var copy = GroupCopy.newBuilder().setGroup(group).setSnapshot(snapshot).build();
+      var _ = storeCopy(copy, /* isPersisted= */ false);
+    }
+  }
+
   private Result<Empty> storeCopy(GroupCopy copy, boolean isPersisted) {
     String group = copy.getGroup();
     removeCopy(group);

@@ -153,6 +153,7 @@ public final class GroupHandover {
           callback.accept(Result.DONE);
         };
     if (!group.isActive()) {
+      table.storeInheritedTopics(group);
       discardGroup.run();
       return;
     }

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.GroupRelease;
 import io.seglog.protocol.message.GroupReleaseRequest;
 import io.seglog.protocol.message.GroupSnapshot;
 import io.seglog.protocol.message.StateMachineSnapshot;
+import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.loop.SharedCallbacks;
@@ -147,6 +148,7 @@ final class GroupTable {
     }
     var release = GroupRelease.newBuilder().setIsEstablished(search.isEstablished());
     Optional<HostedGroup> hosted = findLocalGroup(name);
+    hosted.filter(group -> !group.isActive()).ifPresent(this::storeInheritedTopics);
     hosted
         .filter(HostedGroup::isActive)
         .flatMap(HostedGroup::releaseGroup)
@@ -167,6 +169,18 @@ final class GroupTable {
       release.setCopyTombstone(context.copyTombstones().createTombstone(name));
     }
     return Result.ofValue(release.build());
+  }
+
+  /**
+   * Call this before a group without members is discarded for another coordinator. The members of a
+   * restored copy may still return, and that coordinator then needs their positions.
+   */
+  void storeInheritedTopics(HostedGroup group) {
+    List<TopicSnapshot> topics = group.getTopics().captureInheritedTopics();
+    if (!topics.isEmpty()) {
+      copies.storeCopyIfAbsent(
+          group.getName(), GroupSnapshot.newBuilder().addAllTopics(topics).build());
+    }
   }
 
   /** Succeeds once this broker holds the group. A copy that {@code holder} then has is outdated. */

@@ -276,6 +276,14 @@ final class GroupTopics {
         .toList();
   }
 
+  /** Returns the topics of a restored copy whose readers have not returned and are awaited. */
+  List<TopicSnapshot> captureInheritedTopics() {
+    return topicsByName.values().stream()
+        .filter(TrackedTopic::hasInheritedReaders)
+        .map(topic -> topic.captureReadState().build())
+        .toList();
+  }
+
   List<TopicSnapshot> releaseTopics() {
     return Stream.concat(
             topicsByName.values().stream().map(TrackedTopic::releaseTopic),

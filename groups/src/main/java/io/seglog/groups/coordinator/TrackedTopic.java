@@ -237,6 +237,10 @@ final class TrackedTopic {
     return snapshot;
   }
 
+  boolean hasInheritedReaders() {
+    return inheritedTopicId != null;
+  }
+
   /** Call this before the first lookup completes. */
   void restoreReadState(TopicSnapshot snapshot) {
     inheritedSummary = KnownTopics.findSummary(snapshot);

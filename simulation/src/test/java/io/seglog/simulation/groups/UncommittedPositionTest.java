@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +59,26 @@ class UncommittedPositionTest {
     cluster.appendRecords(TOPIC, 0, 1);
     startKip848Member();
 
+    assertThat(fetchOffset()).isZero();
+  }
+
+  /** A member's heartbeat makes the successor restore the copy, but only its next poll joins. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void keepsPositionIfCoordinatorReturnsBeforeMember(int runSeconds) {
+    runForSeconds(runSeconds);
+    startStaticMember();
+    runForSeconds(10);
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    crashCoordinator();
+    cluster.acquireGroup();
+
+    coordinator.restartProcess();
+    runForSeconds(10);
+    cluster.appendRecords(TOPIC, 0, 1);
+    startStaticMember();
+
+    assertThat(cluster.getCoordinator()).isSameAs(coordinator);
     assertThat(fetchOffset()).isZero();
   }
 
@@ -165,6 +186,23 @@ class UncommittedPositionTest {
     assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
 
     member.takeRanges(TOPIC, 1);
+    assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
+  }
+
+  @Test
+  void returnsNoOffsetIfOnlyCoordinatorReturnsAfterCrash() {
+    startStaticMember();
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    crashCoordinator();
+    cluster.acquireGroup();
+    coordinator.restartProcess();
+    runForSeconds(10);
+    cluster.acquireGroup();
+    cluster.appendRecords(TOPIC, 0, 1);
+    runForSeconds(50);
+
+    startStaticMember();
+
     assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
   }
 
