@@ -28,6 +28,8 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible outage
 
+- Seen, also before the logs counted toward `state.bytes`: on brokers of 128 MiB at their topic limit, existing ranges were refused after a broker's kill, by the limit on loaded ranges.
+- Seen once: a range that got its first records just after a group's last member left kept position 0 for the next members.
 - Read: the replay of a damaged Raft journal keeps all entries after the damage in memory, also those that a snapshot covers.
 - Seen twice: after a topic was recreated, KafkaJS sends in a later shard outage failed with `BROKER_NOT_AVAILABLE`, although its segment was intact. The brokers had probably cached the deleted id.
 - Seen twice: the leader of a kafka-python 2.3 group stayed without its assignment after a recreation or a full restart. By its source, it never completes a join that a metadata change starts and that outlasts the poll.

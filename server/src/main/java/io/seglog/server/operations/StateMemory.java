@@ -20,11 +20,12 @@ final class StateMemory {
   private static final Cost SHARD_STATE = new Cost("shard_state_bytes", 1);
 
   /** State that only retention, a trim or a delete frees. Each new segment adds to it. */
-  private static final List<Cost> PERSISTENT_COSTS =
+  private static final List<Cost> PERSISTENT_COSTS = List.of(STORED_SEGMENTS, SHARD_STATE);
+
+  /** The logs and copies that make that state durable. */
+  private static final List<Cost> OVERHEAD_COSTS =
       List.of(
-          STORED_SEGMENTS,
           new Cost("storage_checkpoint_reserve_bytes", 1),
-          SHARD_STATE,
           new Cost("shard_log_bytes", 1),
           new Cost("shard_snapshot_reserve_bytes", 1));
 
@@ -70,6 +71,9 @@ final class StateMemory {
   private final Metrics metrics;
   private final long limitBytes;
 
+  /** The overhead that fits into the heap beyond {@code state.bytes}. A small heap has none. */
+  private final long spareBytes;
+
   /** Existing ranges may raise the persistent state by this much beyond {@code state.bytes}. */
   private final long segmentReserveBytes;
 
@@ -81,6 +85,7 @@ final class StateMemory {
   StateMemory(Metrics metrics, long limitBytes) {
     this.metrics = metrics;
     this.limitBytes = limitBytes;
+    spareBytes = Math.clamp(limitBytes / 2 - 2 * FIXED_HEAP_BYTES, 0, limitBytes / 4);
     segmentReserveBytes = Math.max(limitBytes / 16, limitBytes / 4 - FIXED_HEAP_BYTES);
     metrics.registerGauge(
         "state_bytes", "Estimated heap that counts toward state.bytes.", this::estimateTotalBytes);
@@ -88,7 +93,7 @@ final class StateMemory {
 
   /** Returns whether the broker should refuse new topics, ranges, producers and connections. */
   boolean sampleExhaustion() {
-    long totalBytes = estimateTotalBytes();
+    long totalBytes = estimateTotalBytes() - Math.min(sumBytes(OVERHEAD_COSTS), spareBytes);
     boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit() || isAtLimit(SHARD_STATE);
     if (exhausted && exhaustedSampleCount++ % SAMPLES_PER_WARNING == 0) {
       LOG.warn(
@@ -115,7 +120,8 @@ final class StateMemory {
    */
   boolean isAtSegmentLimit() {
     return isAtLimit(STORED_SEGMENTS)
-        || sumBytes(PERSISTENT_COSTS) - limitBytes >= segmentReserveBytes;
+        || sumBytes(PERSISTENT_COSTS) + sumBytes(OVERHEAD_COSTS) - limitBytes
+            >= segmentReserveBytes;
   }
 
   /**
@@ -131,7 +137,7 @@ final class StateMemory {
   }
 
   private long estimateTotalBytes() {
-    return sumBytes(PERSISTENT_COSTS) + sumBytes(TRANSIENT_COSTS);
+    return sumBytes(PERSISTENT_COSTS) + sumBytes(TRANSIENT_COSTS) + sumBytes(OVERHEAD_COSTS);
   }
 
   private long sumBytes(List<Cost> costs) {

@@ -1,0 +1,21 @@
+package io.seglog.server.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.runtime.metrics.Metrics;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StateMemoryTest {
+  @ParameterizedTest
+  @CsvSource({"80, 20, false", "80, 22, true", "32, 3, true"})
+  void countsOnlyOverheadBeyondSpareHeap(long limitMiB, long logMiB, boolean expectedExhaustion) {
+    var metrics = new Metrics();
+    long limitBytes = limitMiB << 20;
+    metrics.registerGauge("group_memory_bytes", "State.", () -> limitBytes / 100 * 93);
+    metrics.registerGauge("shard_log_bytes", "Overhead.", () -> logMiB << 20);
+
+    assertThat(new StateMemory(metrics, limitBytes).sampleExhaustion())
+        .isEqualTo(expectedExhaustion);
+  }
+}
