@@ -18,6 +18,7 @@ final class StateMemory {
 
   private static final Cost STORED_SEGMENTS = new Cost("storage_state_bytes", 1);
   private static final Cost SHARD_STATE = new Cost("shard_state_bytes", 1);
+  private static final Cost FOLLOWED_PRODUCERS = new Cost("replication_followed_producer_bytes", 1);
 
   /** State that only retention, a trim or a delete frees. Each new segment adds to it. */
   private static final List<Cost> PERSISTENT_COSTS = List.of(STORED_SEGMENTS, SHARD_STATE);
@@ -36,7 +37,7 @@ final class StateMemory {
           // All led segments can await their seals at once.
           new Cost("replication_producers", HeapEstimates.ENCODED_PRODUCER_BYTES),
           new Cost("replication_led_producer_bytes", 1),
-          new Cost("replication_followed_producer_bytes", 1),
+          FOLLOWED_PRODUCERS,
           new Cost("client_connections", HeapEstimates.CONNECTION_BYTES),
           new Cost("native_subscriptions", HeapEstimates.SUBSCRIPTION_BYTES),
           new Cost("kafka_fetched_partitions", HeapEstimates.FETCHED_PARTITION_BYTES),
@@ -71,7 +72,9 @@ final class StateMemory {
   private final Metrics metrics;
   private final long limitBytes;
 
-  /** The overhead that fits into the heap beyond {@code state.bytes}. A small heap has none. */
+  /**
+   * The heap beyond {@code state.bytes} for overhead and followers' tables. A small one has none.
+   */
   private final long spareBytes;
 
   /** Existing ranges may raise the persistent state by this much beyond {@code state.bytes}. */
@@ -93,7 +96,8 @@ final class StateMemory {
 
   /** Returns whether the broker should refuse new topics, ranges, producers and connections. */
   boolean sampleExhaustion() {
-    long totalBytes = estimateTotalBytes() - Math.min(sumBytes(OVERHEAD_COSTS), spareBytes);
+    long copyBytes = sumBytes(OVERHEAD_COSTS) + estimateBytes(FOLLOWED_PRODUCERS);
+    long totalBytes = estimateTotalBytes() - Math.min(copyBytes, spareBytes);
     boolean exhausted = totalBytes >= limitBytes || isAtSegmentLimit() || isAtLimit(SHARD_STATE);
     if (exhausted && exhaustedSampleCount++ % SAMPLES_PER_WARNING == 0) {
       LOG.warn(

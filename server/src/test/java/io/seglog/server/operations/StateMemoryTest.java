@@ -9,11 +9,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 class StateMemoryTest {
   @ParameterizedTest
   @CsvSource({"80, 20, false", "80, 22, true", "32, 3, true"})
-  void countsOnlyOverheadBeyondSpareHeap(long limitMiB, long logMiB, boolean expectedExhaustion) {
+  void countsOnlyOverheadBeyondSpareHeap(long limitMiB, long copyMiB, boolean expectedExhaustion) {
     var metrics = new Metrics();
     long limitBytes = limitMiB << 20;
     metrics.registerGauge("group_memory_bytes", "State.", () -> limitBytes / 100 * 93);
-    metrics.registerGauge("shard_log_bytes", "Overhead.", () -> logMiB << 20);
+    metrics.registerGauge("shard_log_bytes", "Overhead.", () -> (copyMiB << 20) / 2);
+    metrics.registerGauge(
+        "replication_followed_producer_bytes", "Followers' tables.", () -> (copyMiB << 20) / 2);
 
     assertThat(new StateMemory(metrics, limitBytes).sampleExhaustion())
         .isEqualTo(expectedExhaustion);
