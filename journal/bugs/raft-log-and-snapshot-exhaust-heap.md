@@ -17,8 +17,10 @@ snapshot waits until the previous one is durable. Other brokers compact as befor
 With 1,300 such characters (12 MiB), none did. A full fix streams the snapshot to its file and to followers instead of holding it.
 
 **Cost:** A broker in that state writes up to five times as many snapshots (about four times with 600 offsets). A member that was down needs a snapshot sooner.
-On a shard at its offset limit, one Kafka offset reset got no answer for 15 s around a broker's pause or kill, in 3 of 8 runs with the fix on an overloaded machine.
-That happened in 0 of 6 runs without the fix, which had twice the heap. The cause is not established.
+Its transfer restarts if the leader compacts twice meanwhile. With a snapshot of about 9 MB, 1.2 MB/s of commits and a link of 2 MB/s, a follower did not catch up in 70 s (2 of 2 runs; 17 s without the fix).
+At 3 MB/s it did. Postponing early snapshots while a reachable member lags let it catch up, but a leader with 96 MiB then exited with `OutOfMemoryError` in 1 of 6 runs.
+
+On a shard at its offset limit, a Kafka offset reset can get no answer for 30 s or more, with or without this fix: the broker closes the connection at each retry.
 
 **Test:** `LogReplicationTest.keepsShortLogWhileMemoryIsLow` fails without the lower threshold, and `encodesNoEarlySnapshotUntilPreviousOneIsDurable` without the wait.
 On real processes with commits for 1,600 topics, brokers exited in 2 of 2 runs without the fix and in 0 of 4 with it, including runs that paused or killed a broker. The open case needs a real heap, and has no test.
