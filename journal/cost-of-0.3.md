@@ -36,4 +36,7 @@ The series on 5e8ad0d8 has a higher p99.9 with both clients. The cause was not t
 A native series on d5b4f1ea repeats that: p99 of 10.7, 8.5 and 9.7 ms against 10.2, 9.5 and 9.6 for 0.2; p99.9 of 22.4, 17.2 and 22.0 ms against 17.9, 13.1 and 14.9;
 and 4.6, 4.0 and 4.2 cores against 4.5, 4.3 and 4.2.
 
+The last series, on ae9aba2a, recorded only CPU time. The brokers used 4.0, 3.9 and 3.8 cores with the native client, against 4.4, 4.1 and 3.9 for 0.2. With Kafka's client they used
+4.8, 4.5 and 4.4, against 4.6, 4.4 and 4.5.
+
 Saturation, TLS, compressed Kafka batches, failovers, topic churn and separate hosts were not measured. Each file in [bugs](bugs) gives its own fix's other costs.
