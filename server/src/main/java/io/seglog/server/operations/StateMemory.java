@@ -88,7 +88,7 @@ final class StateMemory {
   StateMemory(Metrics metrics, long limitBytes) {
     this.metrics = metrics;
     this.limitBytes = limitBytes;
-    spareBytes = Math.clamp(limitBytes / 2 - 2 * FIXED_HEAP_BYTES, 0, limitBytes / 4);
+    spareBytes = Math.clamp(limitBytes / 2 - 2 * FIXED_HEAP_BYTES, 0, limitBytes / 10);
     segmentReserveBytes = Math.max(limitBytes / 16, limitBytes / 4 - FIXED_HEAP_BYTES);
     metrics.registerGauge(
         "state_bytes", "Estimated heap that counts toward state.bytes.", this::estimateTotalBytes);

@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StateMemoryTest {
   @ParameterizedTest
-  @CsvSource({"80, 20, false", "80, 22, true", "32, 3, true"})
+  @CsvSource({"80, 12, false", "80, 14, true", "32, 3, true"})
   void countsOnlyOverheadBeyondSpareHeap(long limitMiB, long copyMiB, boolean expectedExhaustion) {
     var metrics = new Metrics();
     long limitBytes = limitMiB << 20;
