@@ -1,6 +1,6 @@
 # K17: a Kafka producer with a short timeout recovers slowly
 
-**Status:** one cause is fixed. The audit still violates `WRITERS_RECOVER` on saturated CPUs, and has not been run with spare ones.
+**Status:** one cause is fixed. The audit still violates `WRITERS_RECOVER` on saturated CPUs. Two runs on 15 cores, one of them of seed 770109, did not.
 
 **Found by:** the project's own journal and test runs.
 

@@ -1,6 +1,6 @@
 # Many new producers on thousands of ranges exhausted a small heap
 
-**Status:** fixed.
+**Status:** fixed in the runs below. With crashes during the flood, the margin is small.
 
 **Found by:** the model-run check of the capacity fixes.
 
@@ -26,7 +26,8 @@ With eight such topics at a time, two of three did within 20 s, also after the f
 did after 90 s. With one shard, one exited until the snapshot was reserved, and with 150 topics created beforehand, until the store's checkpoint was. Idle ranges were suspected of keeping their producer snapshots, but do not.
 Without the forced checkpoint, small records never released its reserve: at 128 MiB, with 33,000 segments and a killed broker, 3,156 of 7,000 existing ranges took no appends, against none before the reserve.
 Counting logs, snapshots, checkpoints and followers' tables in full cost a tenth of the capacity: six brokers of 256 MiB that 0.2 had filled to 93% failed 335 appends. On a heap of over 72 MiB, they now first use the part beyond `state.bytes`
-(`StateMemoryTest`, which failed without that). Floods of 150 s at 192 and 256 MiB then had at most 84 and 108 MB live, and no exit.
+(`StateMemoryTest`, which failed without that). With up to a quarter of `state.bytes` for that, a flood and two crashes ended another broker of 300 MiB in 2 of 2 runs.
+With a tenth, none exited in two runs, but 133 and 142 of about 152 MB were live, against 107 and 112 MB with no such part.
 
 **Cost:** A small broker is full earlier: 16 producers per range count about 640 bytes each on three replicas, instead of 320, and a replica that changed since the last checkpoint counts twice. Beyond the reserve, existing ranges get no new segment until
 memory is freed. A leader still admits producers by its own memory only, so a follower with a much smaller heap is not protected from them. Deleted replicas stay in memory, uncounted, until the next checkpoint.
