@@ -28,7 +28,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible outage
 
-- Seen in the simulator: [two seeds](final-checks-of-0.3.md) make no progress, one with two pending drains and one with a disk that stays reported as failed.
+- Seen in the simulator: [one seed](final-checks-of-0.3.md) makes no progress, because its operator leaves two drains pending.
 - Seen in two runs: after its coordinator and one member were paused together for 12 s, a classic Java group stayed in a rebalance for over 35 s. It probably awaits the session of that member's former id.
 - Seen, also before the logs counted toward `state.bytes`: on brokers of 128 MiB at their topic limit, existing ranges were refused after a broker's kill, by the limit on loaded ranges.
 - Seen once: a range that got its first records just after a group's last member left kept position 0 for the next members.

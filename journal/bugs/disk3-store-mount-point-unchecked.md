@@ -11,7 +11,7 @@
 **Fix:** The probe also reads a file of each store and of `raft/`. `FileSystemDisk` resolves paths from an open descriptor of each, and the broker exits once one is replaced.
 A start on the empty mount point of one had the same cause: it created an empty store under the old storage id. That start is now refused.
 
-**Failed attempts:** Reads alone took two bad sectors in an empty store for a failed volume (simulator seed 7). With fewer than three files, a synced write of `probe.tmp` now decides.
+**Failed attempts:** Reads alone took two bad sectors in an empty store for a failed volume (simulator seed 7). In an empty store, a synced write of `probe.tmp` now decides.
 
 **Cost:** One descriptor and one read every 2 s per subdirectory, and one `stat` per operation by path. Free space is still measured on the data directory's own volume.
 

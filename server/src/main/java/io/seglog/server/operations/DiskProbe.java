@@ -21,8 +21,8 @@ final class DiskProbe {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PROBED_FILE_COUNT = 16;
 
-  /** Fewer files, as in an empty store, can all be on bad sectors of a working volume. */
-  private static final int MIN_CONCLUSIVE_FILE_COUNT = 3;
+  /** The catalogs and origin marker of an empty store can be on bad sectors of a working volume. */
+  private static final int MIN_CONCLUSIVE_FILE_COUNT = 4;
 
   /** Some may be absent or on bad sectors. Files in subdirectories may be on another volume. */
   private static final List<String> PROBED_PATHS =

@@ -103,6 +103,19 @@ class UnverifiedCopyTest {
   }
 
   @Test
+  void countsVolumeOfEmptyStoreWithBadSectorsInAllFiles() {
+    SimulatedDisk disk = fixture.cluster.addBroker().getMachine().getDisk();
+    fixture.runSeconds(30);
+    disk.listFiles().stream()
+        .filter(path -> path.startsWith("segments-0/"))
+        .forEach(path -> disk.createBadSector(path, 0));
+
+    fixture.runSeconds(30);
+
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+  }
+
+  @Test
   void reportsIdleStoreWhoseOwnVolumeIsUnreadable() {
     fixture.appendRecords(100);
     fixture.runSeconds(30);
