@@ -147,7 +147,7 @@
       <version>3.27.7</version>
       <scope>test</scope>
     </dependency>
-    <!-- @ExpectedToFail marks the test of each known issue in the README. -->
+    <!-- @ExpectedToFail marks the test of each known issue in docs/known-issues.md. -->
     <dependency>
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>

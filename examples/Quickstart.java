@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Creates a topic, appends three records, reads them back and deletes the topic. The optional
- * argument is a broker's native address. See docs/java-client.md for the command.
+ * argument is a broker's native address. See docs/using/java-client.md for the command.
  */
 public final class Quickstart {
   private static final int RANGE_COUNT = 4;

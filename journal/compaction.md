@@ -52,7 +52,7 @@ Thread CPU time per record, for 40 million records over 10 million keys in one p
 | Parse and index | 530, 502 ns | 228, 190 ns |
 | Copy the survivors | 39, 41 ns | 50, 37 ns |
 
-[docs/compaction.md](../docs/compaction.md#speed) has the runs beside Kafka's cleaner.
+[docs/compaction.md](../docs/using/compaction.md#speed) has the runs beside Kafka's cleaner.
 
 All runs of 100 million records with 4-byte values, on two machines with 8 vCPUs. Each cell is the time in seconds, then the append p99 in ms before and during the pass.
 

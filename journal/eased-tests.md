@@ -23,7 +23,7 @@ scan of the history, so other such changes may exist. "Seeds" are values of `-Ds
 | 9ddd6873 | The sarama 1.22 member calls `RefreshCoordinator` | Yes: a client should need only a new address | **A workaround for K29; not restored.** That release never asks a running broker again, so the test could only time out, in real time. The current release runs without the call. |
 | 5fbeb09b, 46be897f, 6080dfa3 | That member's limit on a pause went from 1 s to none, and then to 5 s | No: the client sleeps for 2 s whatever the broker answers, which is documented | **As strict for the broker.** The same release with a backoff of 100 ms must still meet the 1 s. Neither may rebalance, skip or repeat. |
 | 47f66c88 | `LocalityTest` runs 15 brokers instead of 9 | Yes | **Restored.** `keepsEachTeamOnTwoLeadersNearItsProducers` runs both sizes, with the same limits. Nine brokers with a shared topic fail at a third of the seeds: [an open bug](bugs/shared-topic-adds-third-leader.md). |
-| 0d4a0ec8 | It counts only ranges of at least 512 bytes/s | Not for quiet ranges, which [placement](../docs/placement.md) excludes below 256 bytes/s | **Follows a change of design.** The limit has since fallen from 3 to 2 leaders for the shared topic. Ranges between the two rates are not counted. |
+| 0d4a0ec8 | It counts only ranges of at least 512 bytes/s | Not for quiet ranges, which [placement](../docs/internals/placement.md) excludes below 256 bytes/s | **Follows a change of design.** The limit has since fallen from 3 to 2 leaders for the shared topic. Ranges between the two rates are not counted. |
 | 67ecac2b, 7fc242a5 | The fault suite asks for more than one core per broker, and the endurance run has fewer clients | No throughput or latency is promised for given hardware | **Not restored**, because both need real hosts and time. No test changed, and [the failed runs](endurance.md) are recorded. Their unexplained timeouts are K20, which is open. |
 | 32ce6f0c | `KafkaProducerTest` lost its predecessor that really times out | Yes | **Restored** as `reportsBatchBehindTimedOutOneAsTimedOut`, for the same and for a new epoch, at seeds 1 to 7. It checks offsets, because a new epoch's first batch is no longer stored after a timeout. Its successor now times out too, so the rule for a stored successor is checked by the two tests beside it, which fail without that rule. |
 | bc0698bf | `KafkaProtocolTest`'s listing no longer exceeds the memory limit | Yes | **Restored** in the simulator, as `KafkaListingTest.listsEveryNameButOmitsPartitionsBeyondMemoryLimit`, for admin clients and consumers. It also checks the response's size. |

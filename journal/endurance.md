@@ -37,7 +37,7 @@ and only a producer that knows it stops early. Kafka has no such code, so its cl
 
 Run 3 was repeated on `b4852bd3`, on the eight of ten hosts that were chosen by 6 s of steal time. That choice did not help: a host that lost 0.06 cores then lost over 1.1 for
 most of minutes 8 to 24. The brokers lost 0 to 0.75 cores on average, and only 63 of 1,799 seconds had no host above 0.2. The p99 was 31 to 38 ms, and everything else passed.
-[capacity.md](../docs/capacity.md#endurance-test) has the table by phase.
+[capacity.md](../docs/operating/capacity.md#endurance-test) has the table by phase.
 
 | Highest steal time of a host | Seconds | Median p99 | Samples above 25 ms |
 |---|---|---|---|

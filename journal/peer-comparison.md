@@ -3,7 +3,7 @@
 ## Problem
 
 The aims are ratios, so all systems must run on the same cores under the same verifying generator. The results are in
-[docs/comparison.md](../docs/comparison.md), the phases of the first searches are in [peer-comparison.csv](peer-comparison.csv), and the
+[docs/comparison.md](../docs/operating/comparison.md), the phases of the first searches are in [peer-comparison.csv](peer-comparison.csv), and the
 points of the current plot are in [peer-comparison-main.csv](peer-comparison-main.csv). The sections up to "Tuning the peers" describe the first attempt.
 
 ## What failed

@@ -1,6 +1,6 @@
 # Runs of the teams workload on many hosts
 
-[docs/scale.md](../docs/scale.md) has the last series. This file has the runs that led to it, and what they leave open. That series ran on cbcbdf5e for 6 and 48 hosts, and on 528edc73 for 1,000 brokers.
+[docs/scale.md](../docs/operating/scale.md) has the last series. This file has the runs that led to it, and what they leave open. That series ran on cbcbdf5e for 6 and 48 hosts, and on 528edc73 for 1,000 brokers.
 The overload runs are in [failures-at-scale.md](failures-at-scale.md). [move-cost.md](move-cost.md) shows that the suspicion of shedding below was wrong.
 
 ## The last series

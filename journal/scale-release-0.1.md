@@ -130,14 +130,14 @@ starts 8 or more brokers, the launcher spends about 15 s on a training run for a
 
 These figures are **calculated**, not measured. The design point is 4,000 brokers of 32 cores, 512 shards, 5 million ranges and
 a peak of 560 million records/s. A record takes 600 bytes, and is stored and read three times. A rack loss at
-that size is also [simulated](../docs/simulation.md#rack-loss-at-the-design-point).
+that size is also [simulated](../docs/internals/simulation.md#rack-loss-at-the-design-point).
 
 | Resource | Calculation | Result |
 |---|---|---|
 | Appends led per broker | 560 million / 4,000 | 140,000/s |
 | Disk writes per broker | 140,000 × 600 B × 3 | 252 MB/s |
 | Network per broker | in: 3 copies; out: 2 followers and 3 readers | 2.0 and 3.4 Gbit/s |
-| CPU per broker | 140,000 × 20 µs, the cost at the [sustained rate](../docs/performance.md) | 2.8 cores |
+| CPU per broker | 140,000 × 20 µs, the cost at the [sustained rate](../docs/operating/performance.md) | 2.8 cores |
 | Ranges per shard | 5 million / 512 | 9,800; measured with 10,200 |
 | Rolls per shard, with 1 GiB segments | 336 GB/s / 1 GiB / 512 | 0.6/s; one small-node shard opened 7,300 segments/s |
 | Seals per shard after a rack loss | 150,000 / 512 | 290; measured with 1,300 |

@@ -90,7 +90,7 @@ the controls, had extra diagnostic logging.
 | 15 | 90 | Recovery window, rotated shard order; gentle shedding | Data center loss 8.7 s, but paused instead of cut off, and on warmer code. |
 | 16 | 1,000 | About 389ad6c | Setup 48 s, no collapse. Data center loss 62 s for about 0.01% of the appends. Decommission p99 831 ms, repair p99 180 ms. |
 | 17 | 300 | About b5365da: fewer retries, slower repair, fewer balancing rolls | Data center loss 5.1 s, decommission p99 78 ms, repair p99 37 ms, rack stall 1.4 s. |
-| 18 | 1,000 | About 7ac87d5 | See [docs/scale.md](../docs/scale.md). |
+| 18 | 1,000 | About 7ac87d5 | See [docs/scale.md](../docs/operating/scale.md). |
 
 ### One connection per loop iteration
 

@@ -1,6 +1,6 @@
 # Runs on one machine
 
-[docs/performance.md](../docs/performance.md) has the current figures and their commands. This file has the runs behind them, including
+[docs/performance.md](../docs/operating/performance.md) has the current figures and their commands. This file has the runs behind them, including
 the discarded ones, and the tables of release 0.1 (`901cf7b`), which were not measured again.
 
 ## Release 0.1 against 0.2
@@ -93,7 +93,7 @@ measurement at a fixed rate on an idle machine, not repeated here, it held 150,0
 Three later runs of that command on a machine with 0.4 to 5 cores of steal time held the rate too, with a p99 of 45, 96 and 69 ms on 6.2 to 7.3 cores.
 
 To see whether the search also understated the peers, each ran once at three fixed rates of 15 s, after a 30 s warm-up at the highest. The table is in
-[docs/comparison.md](../docs/comparison.md#fixed-rates). No peer met 25 ms at any of them, including Pulsar at 10,000 records/s on `main` and Kafka at 200,000 on
+[docs/comparison.md](../docs/operating/comparison.md#fixed-rates). No peer met 25 ms at any of them, including Pulsar at 10,000 records/s on `main` and Kafka at 200,000 on
 `few-topics`, which are below their searched rates. So the search did not understate them as it did the baseline. Kafka's p99 on `few-topics` is nearly flat from 200,000 to 400,000,
 though, so its sustained rate there says more about its pauses than about its capacity. The runs of `main` and `many-topics` had up to 3.8 cores of steal time.
 
@@ -103,7 +103,7 @@ The rest of this file is the two pages of release 0.1.
 
 Unless a row says otherwise, figures use 6 brokers in 3 racks with 2 cores each, default settings and fsync, on an otherwise idle 32-vCPU
 AMD EPYC virtual machine with one shared ext4 disk. The generator has the other 20 cores, and verifies every record.
-[Benchmarking](../docs/benchmarking.md) defines the workloads. A figure with a range is the median of three runs on new records. Each command starts with:
+[Benchmarking](../docs/operating/benchmarking.md) defines the workloads. A figure with a range is the median of three runs on new records. Each command starts with:
 
 ```sh
 bin/seglog bench --brokers 6 --cores-per-broker 2 --trial-duration 3s
@@ -166,7 +166,7 @@ Longer lifetimes on `main`, one run each. Both add `-w topic.config.segment.ms=3
 | `--rack-fault stop` | 900 ms (864 to 976) | 1,500 ms: met | 272 ms (199 to 312) | 100 ms: **missed** |
 
 With at most one core per broker, on a shared host, the kill target is **missed**: single runs stalled for 563 ms on 12 brokers at 150,000 records/s,
-653 ms on 24 at 50,000, and 999 ms on 48 at 10,000. A silent rack took 971 ms on 12 and 1,192 ms on 48. [Scale](../docs/scale.md) covers 1,000 brokers.
+653 ms on 24 at 50,000, and 999 ms on 48 at 10,000. A silent rack took 971 ms on 12 and 1,192 ms on 48. [Scale](../docs/operating/scale.md) covers 1,000 brokers.
 
 ### Metadata, cold reads and restart
 
@@ -270,7 +270,7 @@ bin/compare --systems seglog --workloads main -- --trial-duration 3s
 ```
 
 Each system has six nodes of two pinned cores and stores three replicas, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs and
-one disk. The [load generator](../docs/benchmarking.md) has the other 20 cores, and found no violation in these runs. The peers alternated on one machine,
+one disk. The [load generator](../docs/operating/benchmarking.md) has the other 20 cores, and found no violation in these runs. The peers alternated on one machine,
 and Seglog ran on two others of the same type. Kafka's runs on `main` and `many-topics` add `-w saturation.backlog=500000`.
 
 - **Sustained:** acknowledgement p99 at most 25 ms and end-to-end p99 at most 100 ms. The peers hold it for only 10 s.

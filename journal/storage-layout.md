@@ -9,7 +9,7 @@ segment over the log, and lets one cold segment keep every file from being delet
 
 ## Options
 
-All three share the frame format, group commit, tail cache and recovery of [the format page](../docs/formats/storage.md).
+All three share the frame format, group commit, tail cache and recovery of [the format page](../docs/internals/formats/storage.md).
 
 | Layout | Added | Removed |
 |---|---|---|

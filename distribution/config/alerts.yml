@@ -1,4 +1,4 @@
-# Prometheus alert rules for a scrape job named "seglog". docs/monitoring.md says what to do for each.
+# Prometheus alert rules for a scrape job named "seglog". docs/operating/monitoring.md says what to do for each.
 groups:
   - name: seglog
     rules:

@@ -15,7 +15,7 @@ By reading, a pack file newer than the root could mix its chunks with those of r
 **Cause:** Recovery inferred a file's integrity from its tail and from the order of writes. Both hold after a crash, but not for a copy. Each earlier fix covered one more order of copying.
 
 **Fix:** `CopyDetector` recognizes a copy by file attributes that a copy cannot preserve. Its first start verifies every live chunk and span, and treats absent frames and pages as an
-older disk, which the protocol tolerates. [The format](../../docs/formats/storage.md#copies-of-a-running-store) has the rules.
+older disk, which the protocol tolerates. [The format](../../docs/internals/formats/storage.md#copies-of-a-running-store) has the rules.
 
 **Failed attempts:** An empty marker file failed `UnverifiedCopyTest`, because `DiskProbe` counted it as unreadable.
 Rejected on paper: the change time as the fingerprint finds overwrites in place too, but a recursive `chown` at each mount would make every start read everything.

@@ -9,7 +9,7 @@ recreated a deleted one and restored `retention.ms=1000`.
 
 **Cause:** Kafka requests have no id, every broker acts as the controller, and the broker resolved the name only when it executed the request.
 
-**Fix:** A [fence](../../docs/formats/metadata.md#late-copies) at the shard's leader. A request was sent after a known time of its connection. If another connection has made a conflicting
+**Fix:** A [fence](../../docs/internals/formats/metadata.md#late-copies) at the shard's leader. A request was sent after a known time of its connection. If another connection has made a conflicting
 change since, the change is not executed. Replicas note the changes on their monotonic clocks, so no wall clock and no replicated state is involved.
 
 **Failed attempts:** The first version measured from the start of a librdkafka connection, and disconnected two clients that alternated equal changes; each change now advances the time.

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/migration.md, with a dedicated MirrorMaker 2 and a real Kafka as the source. */
+/** Follows docs/using/migration.md, with a dedicated MirrorMaker 2 and a real Kafka as the source. */
 class MirrorMakerAcceptance {
   private static final int PARTITION_COUNT = 3;
   private static final int RECORDS_PER_ROUND = 30_000;
@@ -163,7 +163,7 @@ class MirrorMakerAcceptance {
     CLASSES_BY_SCRIPT.forEach((name, mainClass) ->
         script.append("%s() { \"${java[@]}\" %s \"$@\"; }\n".formatted(name, mainClass)));
     try {
-      String guide = Files.readString(Programs.HOME.resolve("docs/migration.md"));
+      String guide = Files.readString(Programs.HOME.resolve("docs/using/migration.md"));
       script.append(
           Pattern.compile("(?s)```sh\n(.*?)```")
               .matcher(guide)

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ConfigurationPageTest {
   private static final Path PAGE =
-      Path.of(System.getProperty("seglog.home"), "docs/configuration.md");
+      Path.of(System.getProperty("seglog.home"), "docs/operating/configuration.md");
   private static final String TABLE_HEADER = "| Key | Default | Meaning |\n|---|---|---|\n";
 
   @Test

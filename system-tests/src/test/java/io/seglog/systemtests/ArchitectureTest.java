@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Checks the module order of docs/architecture.md, and the determinism that the simulator needs.
+ * Checks the module order of docs/internals/architecture.md, and the determinism that the simulator needs.
  */
 class ArchitectureTest {
   static final List<String> MODULES =

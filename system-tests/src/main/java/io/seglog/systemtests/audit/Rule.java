@@ -1,6 +1,6 @@
 package io.seglog.systemtests.audit;
 
-/** The checked promises. docs/promise-audit.md gives the source of each. */
+/** The checked promises. docs/internals/promise-audit.md gives the source of each. */
 enum Rule {
   ACKNOWLEDGED_RECORD_IS_AT_ITS_OFFSET,
   REFUSED_RECORD_IS_ABSENT,
