@@ -5,7 +5,6 @@ import static io.seglog.metadata.TestOperations.buildSealAndOpen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
-import io.seglog.membership.Member;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
@@ -47,12 +46,6 @@ public final class MetadataCluster {
   }
 
   public MetadataCluster(long seed, int brokerCount, int shardCount, Settings overrides) {
-    this(seed, brokerCount, shardCount, overrides, Member.PEER_PROTOCOL_VERSION);
-  }
-
-  /** The last broker announces {@code lastPeerProtocolVersion}, until it restarts. */
-  public MetadataCluster(
-      long seed, int brokerCount, int shardCount, Settings overrides, int lastPeerProtocolVersion) {
     simulator = new Simulator(seed);
     settings =
         overrides
@@ -60,10 +53,7 @@ public final class MetadataCluster {
             .withValue(HostingSettings.REPLACEMENT_DELAY, "1d");
     client = new RpcNode(simulator.createEnvironment("client"), Hello.getDefaultInstance());
     for (int brokerId = 0; brokerId < brokerCount; brokerId++) {
-      int version =
-          brokerId == brokerCount - 1 ? lastPeerProtocolVersion : Member.PEER_PROTOCOL_VERSION;
-      brokers.add(
-          new TestBroker(brokerId, simulator.addMachine("b" + brokerId), settings, version));
+      brokers.add(new TestBroker(brokerId, simulator.addMachine("b" + brokerId), settings));
     }
     runForSeconds(3);
     var request =
@@ -152,14 +142,9 @@ public final class MetadataCluster {
   }
 
   public void restartBroker(TestBroker broker) {
-    restartBroker(broker, Member.PEER_PROTOCOL_VERSION);
-  }
-
-  public void restartBroker(TestBroker broker, int peerProtocolVersion) {
     broker.machine.killProcess();
     brokers.set(
-        broker.getBrokerId(),
-        new TestBroker(broker.getBrokerId(), broker.machine, settings, peerProtocolVersion));
+        broker.getBrokerId(), new TestBroker(broker.getBrokerId(), broker.machine, settings));
   }
 
   public long sumMetric(String name) {

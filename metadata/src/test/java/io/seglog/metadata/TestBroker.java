@@ -2,6 +2,7 @@ package io.seglog.metadata;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.gossip.MembershipService;
@@ -12,6 +13,7 @@ import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.metadata.leader.ShardServer;
 import io.seglog.metadata.routing.ShardRouter;
+import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
@@ -26,6 +28,7 @@ import io.seglog.protocol.message.FenceRequest;
 import io.seglog.protocol.message.FenceResponse;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.shard.CommandBatch;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
@@ -67,8 +70,10 @@ public final class TestBroker {
   public final Set<RangeId> recoveredRanges = new TreeSet<>();
   public boolean refusesFences;
 
-  /** The last command that any shard replica of this broker has applied. */
-  public ByteString lastCommand = ByteString.EMPTY;
+  /**
+   * The version with which the shard replicas apply each command, as if it came from an old log.
+   */
+  public int commandVersion = ShardState.COMMAND_VERSION;
 
   /** Is installed on each channel that sends a metadata request. */
   public @Nullable ChannelGuard clientGuard;
@@ -76,7 +81,7 @@ public final class TestBroker {
   /** Makes the member table throw, for the shard leaders only. */
   public boolean failsMemberQueries;
 
-  TestBroker(int brokerId, SimulatedMachine machine, Settings settings, int peerProtocolVersion) {
+  TestBroker(int brokerId, SimulatedMachine machine, Settings settings) {
     this.machine = machine;
     Host host = machine.startProcess();
     environment = host.createEnvironment("control");
@@ -94,7 +99,7 @@ public final class TestBroker {
             .setDatacenter("dc" + brokerId % 3)
             .setRack("r" + brokerId)
             .setDataLoopCount(1)
-            .setPeerProtocolVersion(peerProtocolVersion)
+            .setPeerProtocolVersion(Member.PEER_PROTOCOL_VERSION)
             .build();
     Hello hello = Hello.newBuilder().setClusterId(CLUSTER_ID).setBroker(identity).build();
     var control = new RpcNode(environment, hello);
@@ -132,7 +137,13 @@ public final class TestBroker {
       environment.network().listen(address, acceptor::acceptConnection);
       membership.startGossip(address, (_, exclusion) -> exclusion.run());
       ShardHost.start(
-          host, control, machine.getDisk(), settings, membership, shardMap, recordCommands(shards));
+          host,
+          control,
+          machine.getDisk(),
+          settings,
+          membership,
+          shardMap,
+          overrideCommandVersion(shards));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -142,7 +153,8 @@ public final class TestBroker {
     return identity.getBrokerId();
   }
 
-  private <R> ShardApplication.Factory<R> recordCommands(ShardApplication.Factory<R> factory) {
+  private <R> ShardApplication.Factory<R> overrideCommandVersion(
+      ShardApplication.Factory<R> factory) {
     return new ShardApplication.Factory<>() {
       @Override
       @SuppressWarnings("unchecked") // The proxy implements the interface of its delegate.
@@ -154,7 +166,11 @@ public final class TestBroker {
                 new Class<?>[] {ShardApplication.class},
                 (_, method, arguments) -> {
                   if (method.getName().equals("applyCommand")) {
-                    lastCommand = (ByteString) arguments[0];
+                    arguments[0] =
+                        CommandBatch.parseFrom((ByteString) arguments[0]).toBuilder()
+                            .setVersion(commandVersion)
+                            .build()
+                            .toByteString();
                   }
                   try {
                     return method.invoke(application, arguments);

@@ -2,7 +2,6 @@ package io.seglog.metadata.leader;
 
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.Range;
-import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.message.shard.Command;
@@ -39,9 +38,7 @@ final class ProducerStateEvictor {
       candidates = List.of();
       remainingSeconds = 0;
     } else if (remainingSeconds-- == 0) {
-      if (proposer.getCommandVersion() >= ShardState.EVICTION_COMMAND_VERSION) {
-        candidates.forEach(this::proposeEviction);
-      }
+      candidates.forEach(this::proposeEviction);
       remainingSeconds = Range.MIN_PRODUCER_RETENTION_SECONDS;
       candidates =
           topics.listTopics().stream()

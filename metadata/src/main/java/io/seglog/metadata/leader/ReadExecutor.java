@@ -135,10 +135,7 @@ final class ReadExecutor {
                       ? Result.ofFailure(ShardLeader.NOT_LEADER)
                       : Result.ofValue(
                           OperationResult.newBuilder()
-                              .setShardHealth(
-                                  health.toBuilder()
-                                      .setFull(budget.isFull())
-                                      .setCommandVersion(state.getAppliedCommandVersion()))
+                              .setShardHealth(health.toBuilder().setFull(budget.isFull()))
                               .build()
                               .toByteString())));
     } else {

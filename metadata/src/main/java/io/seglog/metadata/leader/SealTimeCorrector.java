@@ -2,7 +2,6 @@ package io.seglog.metadata.leader;
 
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.SealTimes;
-import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.message.shard.Command;
 
 /** Proposes {@code limit_seal_times} once the voters' clocks show a seal time to be too late. */
@@ -21,10 +20,7 @@ final class SealTimeCorrector {
 
   void runTick() {
     ShardClock clock = proposer.getClock();
-    if (running
-        || !clock.hasBounds()
-        || !hasLaterSeal(clock.getEarliestMillis())
-        || proposer.getCommandVersion() < ShardState.SEAL_TIME_COMMAND_VERSION) {
+    if (running || !clock.hasBounds() || !hasLaterSeal(clock.getEarliestMillis())) {
       return;
     }
     running = true;

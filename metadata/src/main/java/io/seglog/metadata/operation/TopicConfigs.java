@@ -214,11 +214,6 @@ public final class TopicConfigs {
         || config.hasMaxTimestampAfterMillis();
   }
 
-  /** Returns whether {@code config} has a value that release 0.1 would ignore. */
-  public static boolean needsUpgradedBrokers(TopicConfig config) {
-    return hasRecordRules(config) || !config.getPlacementGroup().isEmpty();
-  }
-
   /** Returns whether {@code next} can remove a record that {@code current} still keeps. */
   public static boolean removesRecordsEarlier(TopicConfig current, TopicConfig next) {
     // As an unsigned number, UNLIMITED is the greatest.

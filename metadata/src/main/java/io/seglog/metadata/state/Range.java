@@ -109,10 +109,6 @@ public final class Range {
     return compaction.getOutputEpoch() != 0;
   }
 
-  boolean needsSnapshotVersion2() {
-    return hasCompactionState() || (chain != null && chain.hasAnyGap());
-  }
-
   public Optional<SegmentInfo> findActiveSegment() {
     return Optional.ofNullable(activeSegment)
         .map(segment -> segment.toInfo(epoch, getSealedEndOffset()));

@@ -69,13 +69,4 @@ final class RangeList {
       firstLeaderIds[index] = leaderIds.get((index - oldCount) % leaderIds.size());
     }
   }
-
-  boolean needsSnapshotVersion2() {
-    for (Range range : changedRanges) {
-      if (range != null && range.needsSnapshotVersion2()) {
-        return true;
-      }
-    }
-    return false;
-  }
 }

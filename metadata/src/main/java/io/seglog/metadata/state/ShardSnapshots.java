@@ -22,13 +22,8 @@ import java.util.function.Supplier;
  * regard to record boundaries. Only one topic is in its decoded form at a time.
  */
 public final class ShardSnapshots {
-  /**
-   * Version 2 adds compaction, timestamp rules and gaps. A state without them is written as version
-   * 1. Version 3 is written once the shard has applied {@link #VERSION_3_COMMAND_VERSION}.
-   */
-  private static final int MAX_VERSION = 3;
-
-  private static final int VERSION_3_COMMAND_VERSION = 4;
+  /** Each version only adds fields, so one decoder reads them all. */
+  private static final int VERSION = 4;
 
   private static final int CHUNK_SIZE_BYTES = 1 << 20;
   private static final int BUFFER_SIZE_BYTES = 16 << 10;
@@ -43,8 +38,7 @@ public final class ShardSnapshots {
   public static Supplier<List<ByteString>> captureState(ShardState state) {
     var records = new ArrayDeque<Supplier<? extends MessageLite>>();
     Supplier<ShardRecord.Builder> header = state.captureHeader();
-    int version = selectVersion(state);
-    records.add(() -> header.get().setVersion(version).build());
+    records.add(() -> header.get().setVersion(VERSION).build());
     for (Topic topic : state.getTopics().listTopics()) {
       records.add(new Topic(topic)::toRecord);
     }
@@ -53,18 +47,6 @@ public final class ShardSnapshots {
       records.add(() -> record);
     }
     return () -> encodeRecords(records);
-  }
-
-  /** Returns the command version that a shard with the snapshot {@code header} has reached. */
-  static int getMinCommandVersion(ShardRecord header) {
-    return header.getVersion() >= 3 ? VERSION_3_COMMAND_VERSION : 1;
-  }
-
-  private static int selectVersion(ShardState state) {
-    if (state.getAppliedCommandVersion() >= VERSION_3_COMMAND_VERSION) {
-      return 3;
-    }
-    return state.getTopics().listTopics().stream().anyMatch(Topic::needsSnapshotVersion2) ? 2 : 1;
   }
 
   private static List<ByteString> encodeRecords(Queue<Supplier<? extends MessageLite>> records) {
@@ -102,10 +84,10 @@ public final class ShardSnapshots {
 
   private static ShardState readRecords(int shardId, CodedInputStream input) throws IOException {
     ShardRecord header = ShardRecord.parseFrom(input.readByteArray());
-    if (header.getVersion() < 1 || header.getVersion() > MAX_VERSION) {
+    if (header.getVersion() < 1 || header.getVersion() > VERSION) {
       throw new MalformedDataException(
           "shard snapshot version=%d is not supported; expected 1 to %d"
-              .formatted(header.getVersion(), MAX_VERSION));
+              .formatted(header.getVersion(), VERSION));
     }
     var state = new ShardState(shardId, header);
     for (int index = 0; index < header.getTopicCount(); index++) {

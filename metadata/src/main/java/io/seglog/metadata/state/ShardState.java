@@ -34,14 +34,8 @@ import java.util.function.Supplier;
 
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
-  /** The highest version of {@link CommandBatch} that this release applies. */
-  public static final int COMMAND_VERSION = 4;
-
-  /** The first version with {@code EvictProducerState}. */
-  public static final int EVICTION_COMMAND_VERSION = 2;
-
-  /** The first version with compaction and timestamp rules. */
-  public static final int COMPACTION_COMMAND_VERSION = 3;
+  /** The version of {@link CommandBatch} that this release proposes. It applies lower ones too. */
+  public static final int COMMAND_VERSION = 5;
 
   /** The first version with inherited config keys, bounded issue times and conditional growth. */
   public static final int TOPIC_RULES_COMMAND_VERSION = 4;
@@ -61,7 +55,6 @@ public final class ShardState {
   private final OffsetTable offsets;
   private final TopicCommands topicCommands;
   private final SealTimes sealTimes;
-  private int appliedCommandVersion;
 
   public ShardState(int shardId) {
     this(shardId, ShardRecord.getDefaultInstance());
@@ -72,12 +65,6 @@ public final class ShardState {
     offsets = new OffsetTable(record);
     sealTimes = new SealTimes(topics, record.getPassedTimeMillis());
     topicCommands = new TopicCommands(topics, offsets, record);
-    appliedCommandVersion = ShardSnapshots.getMinCommandVersion(record);
-  }
-
-  /** Returns the highest version of the applied batches, as far as the last snapshot implies it. */
-  public int getAppliedCommandVersion() {
-    return appliedCommandVersion;
   }
 
   public TopicTable getTopics() {
@@ -98,7 +85,6 @@ public final class ShardState {
       throw new MalformedDataException(
           "command version=%d must be in [1, %d]".formatted(batch.getVersion(), COMMAND_VERSION));
     }
-    appliedCommandVersion = Math.max(appliedCommandVersion, batch.getVersion());
     var context =
         new CommandContext(
             batch.getVersion(),

@@ -122,11 +122,6 @@ public final class Topic {
     return config.hasCompaction();
   }
 
-  /** Returns whether release 0.1 would misread the topic's snapshot record. */
-  boolean needsSnapshotVersion2() {
-    return TopicConfigs.needsUpgradedBrokers(config) || ranges.needsSnapshotVersion2();
-  }
-
   public boolean isDeleting() {
     return deleteRequestId != null;
   }

@@ -25,15 +25,13 @@ import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicSummary;
-import io.seglog.runtime.config.Settings;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TopicAdminTest {
-  private final MetadataCluster cluster =
-      new MetadataCluster(1, 4, 2, Settings.DEFAULTS, /* lastPeerProtocolVersion= */ 0);
+  private final MetadataCluster cluster = new MetadataCluster(4, 2);
   private final TestBroker broker = cluster.brokers.getLast();
 
   @Test

@@ -19,7 +19,6 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
-import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
@@ -99,17 +98,6 @@ class ShardLeaderTest {
     assertThat(leader.machine.isProcessRunning()).isTrue();
     assertThat(cluster.executeOperation(leader, Operations.createLookup("t")))
         .matches(Result::isSuccess);
-  }
-
-  @Test
-  void refusesCompactionWhileSomeBrokerHasRelease01() {
-    var mixedCluster =
-        new MetadataCluster(1, 4, 1, Settings.DEFAULTS, /* lastPeerProtocolVersion= */ 0);
-    Result<OperationResult> result =
-        mixedCluster.executeOperation(
-            buildAlter(mixedCluster.createTopic("t", 1), 1, 0, "cleanup.policy=compact"));
-    assertFailure(result, ErrorCode.INVALID_CONFIG);
-    assertThat(result.getFailure().getMessage()).contains("upgrade brokerId=");
   }
 
   @Test

@@ -3,12 +3,12 @@ package io.seglog.metadata.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataCluster;
+import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.runtime.config.Settings;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,8 +19,7 @@ class UpgradedTopicResetTest {
   private static final String RETENTION = "retention.ms";
   private static final long STORED_MILLIS = TimeUnit.DAYS.toMillis(30);
 
-  private final MetadataCluster cluster =
-      new MetadataCluster(1, 4, 1, Settings.DEFAULTS, /* lastPeerProtocolVersion= */ 2);
+  private final MetadataCluster cluster = new MetadataCluster(4, 1);
   private long requestId;
 
   /** An empty value removes the default, which leaves the built-in 7 days. */
@@ -66,9 +65,10 @@ class UpgradedTopicResetTest {
   }
 
   private TopicId createTopicAndUpgrade(String... config) {
+    cluster.brokers.forEach(broker -> broker.commandVersion = 3);
     TopicId topicId = cluster.createTopic("t", 1, config);
-    cluster.restartBroker(cluster.brokers.getLast());
     cluster.runForSeconds(10);
+    cluster.brokers.forEach(broker -> broker.commandVersion = ShardState.COMMAND_VERSION);
     return topicId;
   }
 

@@ -19,8 +19,6 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.StartCompaction;
-import io.seglog.protocol.message.shard.ShardRecord;
-import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -90,25 +88,6 @@ class CompactionCommandsTest {
     assertFailure(commitOutput(outputEpoch, 1, 3), ErrorCode.STALE_EPOCH);
     assertThat(isDeletable(outputEpoch)).isTrue();
     assertThat(isDeletable(2)).isFalse();
-  }
-
-  @Test
-  void writesSnapshotThatRelease01RefusesOnlyIfItHasCompaction() throws IOException {
-    assertThat(readSnapshotVersion(shard)).isEqualTo(3);
-    var compactedShard = new TestShard();
-    compactedShard.commandVersion = ShardState.COMPACTION_COMMAND_VERSION;
-    compactedShard.createRange(1, "cleanup.policy=compact");
-    assertThat(readSnapshotVersion(compactedShard)).isEqualTo(2);
-    var plainShard = new TestShard();
-    plainShard.commandVersion = ShardState.COMPACTION_COMMAND_VERSION;
-    plainShard.createRange(1);
-    assertThat(readSnapshotVersion(plainShard)).isOne();
-  }
-
-  private static int readSnapshotVersion(TestShard source) throws IOException {
-    return ShardRecord.parseDelimitedFrom(
-            ShardSnapshots.captureState(source.state).get().getFirst().newInput())
-        .getVersion();
   }
 
   private CompactionPass startPass() {

@@ -6,7 +6,6 @@ import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.metadata.state.ReplicaSet;
-import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Problem;
@@ -48,7 +47,6 @@ final class HealthReport {
   private final Map<Integer, Set<Integer>> auditedShardIdsByBroker;
   private final Map<Integer, Integer> voterCountsByShard = new TreeMap<>();
   private boolean hasUnknownMembers;
-  private boolean needsCurrentRelease;
 
   /** {@code auditedShardIdsByBroker} has the brokers whose audit was incomplete before the scan. */
   HealthReport(Membership membership, Map<Integer, Set<Integer>> auditedShardIdsByBroker) {
@@ -103,7 +101,6 @@ final class HealthReport {
     });
     members.forEach(member -> storageIds.add(member.getMember().getStorageId()));
     hasUnknownMembers |= members.isEmpty();
-    needsCurrentRelease |= shardHealth.getCommandVersion() >= ShardState.COMMAND_VERSION;
     if (shardHealth.getFull()) {
       fullShardIds.add(shard.getShardId());
     }
@@ -191,10 +188,6 @@ final class HealthReport {
         member -> member.liveness() != Liveness.ALIVE,
         "unreachable brokers: ",
         "restart each; if its disk is gone for good, run: seglog broker declare-lost ID");
-    addBrokerProblem(
-        member -> needsCurrentRelease && !member.isDead() && !member.hasCurrentProtocol(),
-        "brokers of an earlier release, which cannot apply the shards' commands: ",
-        "upgrade each to release 0.3");
     addBrokerProblem(
         member -> !member.isDead() && member.load().getUnconnectable(),
         "brokers that cannot connect to their own address: ",
