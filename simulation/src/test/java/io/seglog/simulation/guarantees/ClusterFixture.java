@@ -326,15 +326,11 @@ final class ClusterFixture {
     }
   }
 
-  void addStoppedMemberOfFirstRelease(int brokerId) throws IOException {
-    addMemberOfFirstRelease(brokerId).killProcess();
-  }
-
-  /** Makes every broker list a member that has no peer protocol version, and only gossips. */
-  SimulatedMachine addMemberOfFirstRelease(int brokerId) throws IOException {
+  /** Makes every broker list a member that only gossips, and kills it. */
+  void addStoppedMember(int brokerId) throws IOException {
     Broker peer = cluster.getBrokers().getFirst().findInstance().orElseThrow();
     String clusterId = peer.context().settings().getValue(BrokerSettings.CLUSTER_ID);
-    SimulatedMachine machine = simulator.addMachine("old-broker");
+    SimulatedMachine machine = simulator.addMachine("gossip-only");
     SimulatedProcess process = machine.startProcess();
     Environment environment = process.createEnvironment("control");
     var identity =
@@ -343,7 +339,6 @@ final class ClusterFixture {
         peer.context().info().toBuilder()
             .setBrokerId(brokerId)
             .setHost(machine.getHostName())
-            .clearPeerProtocolVersion()
             .build();
     var rpc =
         new RpcNode(
@@ -364,7 +359,7 @@ final class ClusterFixture {
         cluster.getBrokers().stream()
             .allMatch(
                 broker -> broker.findMembership().orElseThrow().findMember(brokerId) != null));
-    return machine;
+    machine.killProcess();
   }
 
   void blockLink(SimulatedBroker source, SimulatedBroker destination) {

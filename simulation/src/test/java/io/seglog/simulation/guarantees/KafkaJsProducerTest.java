@@ -9,7 +9,6 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Empty;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -237,22 +236,6 @@ class KafkaJsProducerTest {
     fixture.simulator.runUntil(connection::hasResponse, CLIENT_TIMEOUT);
     assertThat(awaitError()).isEqualTo(Errors.BROKER_NOT_AVAILABLE);
     sendBatch(true, 1);
-    fixture.simulator.getNetwork().healPartitions();
-    assertThat(awaitError()).isEqualTo(Errors.NONE);
-    assertThat(readValues()).containsExactly("0", "1");
-  }
-
-  /** During an upgrade, KafkaJS must repeat the request at the same broker after its timeout. */
-  @Test
-  void letsIdempotentRequestTimeOutAtLeaderThatStaysIsolated() throws IOException {
-    assertThat(produceBatch(true, 0)).isEqualTo(Errors.NONE);
-    fixture.addStoppedMemberOfFirstRelease(99);
-    isolateLeader();
-    sendBatch(true, 1);
-    fixture.simulator.runFor(CLIENT_TIMEOUT.plusMillis(500));
-    assertThat(connection.hasResponse()).isFalse();
-    sendBatch(true, 1);
-    assertThat(awaitError()).as("the ignored response").isNotEqualTo(Errors.NONE);
     fixture.simulator.getNetwork().healPartitions();
     assertThat(awaitError()).isEqualTo(Errors.NONE);
     assertThat(readValues()).containsExactly("0", "1");

@@ -11,7 +11,6 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -325,20 +324,6 @@ class KafkaProducerTest {
           .extracting(PartitionProduceResponse::baseOffset)
           .containsOnly(offset);
     }
-  }
-
-  /** A leader of release 0.1 stored later batches ahead of an unanswered one, as done here. */
-  @Test
-  void refusesRenumberedBatchThatMayPrecedeRetainedOnesDuringUpgrade() throws IOException {
-    SimulatedKafkaClient first = connectToLeader();
-    for (int sequence = 0; sequence < 6; sequence++) {
-      assertThat(produceValues(first, 0, sequence, "value-" + sequence)).isEqualTo(Errors.NONE);
-    }
-    fixture.addStoppedMemberOfFirstRelease(99);
-
-    assertThat(produceValues(connectToLeader(), 1, 0, "value-0"))
-        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
-    assertThat(countAppendedRecords()).isEqualTo(6);
   }
 
   private long countAppendedRecords() {

@@ -4,14 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.state.Range;
-import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ManageBrokerRequest.Action;
-import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -85,29 +82,6 @@ class KafkaRenumberingTest {
 
     assertThat(produceValue(connection, 2, 10, "first")).isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     assertThat(produceValue(connection, 3, 10, "second")).isEqualTo(Errors.NONE);
-  }
-
-  /** A leader of release 0.1 may have stored five batches ahead of an unanswered one. */
-  @Test
-  void refusesOvertakenCopyAtBrokerWhoseFirstKafkaClientFollowsUpgrade() throws IOException {
-    SimulatedKafkaClient connection = connectToLeader();
-    produceValue(connection, 0, 10, "first");
-    for (int sequence = 1; sequence <= 5; sequence++) {
-      assertThat(produceValue(connection, 0, sequence, 10, "later")).isEqualTo(Errors.NONE);
-    }
-    fixture.addStoppedMemberOfFirstRelease(99);
-    for (var action : List.of(Action.DECLARE_LOST, Action.DECOMMISSION)) {
-      fixture.waitUntil(() ->
-          fixture
-              .simulator
-              .<Result<ManageBrokerResponse>>awaitResult(
-                  callback -> fixture.admin.manageBroker(99, action, callback))
-              .isSuccess());
-    }
-    moveLeader();
-    assertThat(topic.findLeader().findMembership().orElseThrow().areAllMembersUpgraded()).isTrue();
-    assertThat(produceValue(connectToLeader(), 1, 10, "first"))
-        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
   }
 
   @Test

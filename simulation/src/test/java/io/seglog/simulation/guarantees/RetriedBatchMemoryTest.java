@@ -11,7 +11,6 @@ import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -133,18 +133,14 @@ class RetriedBatchMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "true, true"})
-  void servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation(
-      boolean isIdempotent, boolean isUpgrading) throws IOException {
+  @ValueSource(booleans = {false, true})
+  void servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation(boolean isIdempotent) {
     KafkaTopicProbe topic = createTopic();
     var otherTopic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
     SimulatedBroker broker = otherTopic.findLeader();
     List<SimulatedKafkaClient> producers = connectProducers(topic, broker, "unnamed");
     SimulatedKafkaClient smallProducer = topic.connectTo(broker, "unnamed");
     SimulatedKafkaClient otherProducer = otherTopic.connectTo(broker, "unnamed");
-    if (isUpgrading) {
-      fixture.addStoppedMemberOfFirstRelease(99);
-    }
     fixture.<Empty>requireSuccess(done -> fixture.admin.deleteTopic(TOPIC, done));
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       long producerId = isIdempotent ? index : -1;
@@ -168,10 +164,7 @@ class RetriedBatchMemoryTest {
             .toList();
     assertThat(errors)
         .as("the errors before the client's timeout")
-        .hasSameElementsAs(
-            isUpgrading
-                ? List.of(Errors.NONE)
-                : List.of(Errors.NONE, Errors.INVALID_TOPIC_EXCEPTION));
+        .hasSameElementsAs(List.of(Errors.NONE, Errors.INVALID_TOPIC_EXCEPTION));
     fixture.runSeconds(10);
     assertThat(broker.findInstance().orElseThrow().context().requestMemory().getReservedBytes())
         .isZero();

@@ -7,7 +7,6 @@ import io.seglog.cli.launcher.Ports;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.group.GroupConsumerConfig;
 import io.seglog.protocol.message.GroupDescription;
-import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,13 +66,6 @@ public final class GroupMoveCommand implements Callable<Integer> {
   @Nullable Integer idleGroupCount;
 
   @Option(
-      names = "--upgrade-from",
-      paramLabel = "DIRECTORY",
-      description =
-          "Starts the brokers from this installation, so that the first restart is an upgrade.")
-  @Nullable Path oldHome;
-
-  @Option(
       names = "--base-port",
       converter = Converters.Index.class,
       description = "The brokers' first port; 0 finds free ones.")
@@ -103,11 +95,7 @@ public final class GroupMoveCommand implements Callable<Integer> {
         basePort == 0 ? Ports.findFreeBasePort(BROKER_COUNT + ADDED_BROKER_COUNT) : basePort;
     try (var cluster = new TestCluster(BROKER_COUNT, ClusterOptions.createDefault(firstPort))) {
       cluster.retainLogs();
-      if (oldHome != null) {
-        startOldBrokers(oldHome, cluster, firstPort);
-      } else {
-        cluster.startCluster();
-      }
+      cluster.startCluster();
       if (idleGroupCount != null) {
         checkIdleGroups(cluster, idleGroupCount);
       } else {
@@ -116,18 +104,6 @@ public final class GroupMoveCommand implements Callable<Integer> {
     }
     System.out.println(failureCount + " results are outside their limits");
     return failureCount == 0 ? 0 : 1;
-  }
-
-  private static void startOldBrokers(Path home, TestCluster cluster, int firstPort) {
-    var builder =
-        new ProcessBuilder(
-            home.resolve("bin/seglog").toString(),
-            "cluster",
-            "start",
-            "--brokers=" + BROKER_COUNT,
-            "--base-port=" + firstPort,
-            "--dir=" + cluster.getDirectory());
-    Programs.runProgram(builder, "").requireSuccess();
   }
 
   private void checkLibraries(TestCluster cluster) throws IOException {
@@ -139,9 +115,6 @@ public final class GroupMoveCommand implements Callable<Integer> {
       }
       workload.measureChange(() -> {}, SETTLE_TIME);
       workload.takeMaxAppendMillis();
-      if (oldHome != null) {
-        measurePhase(workload, "upgrade", /* isPlanned= */ false, () -> restartBrokers(cluster));
-      }
       measurePhase(workload, "no change", /* isPlanned= */ true, () -> {});
       measurePhase(
           workload, "rolling restart", /* isPlanned= */ true, () -> restartBrokers(cluster));
