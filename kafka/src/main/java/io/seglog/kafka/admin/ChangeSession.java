@@ -1,7 +1,6 @@
 package io.seglog.kafka.admin;
 
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.message.ChangeOrigin;
 
@@ -14,7 +13,7 @@ final class ChangeSession {
 
   ChangeSession(AdapterContext context, KafkaConnection connection) {
     sessionId = context.getEnvironment().random().nextLong() | 1;
-    clientRetries = connection.getClientLibrary() == ClientLibrary.JAVA;
+    clientRetries = connection.getProfile().repeatsAdminRequests();
   }
 
   ChangeOrigin.Builder createOrigin() {

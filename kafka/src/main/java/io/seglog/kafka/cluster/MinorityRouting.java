@@ -1,6 +1,5 @@
 package io.seglog.kafka.cluster;
 
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.membership.Member;
@@ -40,7 +39,7 @@ public record MinorityRouting(AdapterContext context) {
    * request.
    */
   public List<Member> selectControllerCandidates(KafkaConnection connection) {
-    if (!isJavaClientOfMinority(connection) || !getControllerState(connection).hasRefusedChange) {
+    if (!canRedirectFromMinority(connection) || !getControllerState(connection).hasRefusedChange) {
       return List.of();
     }
     getControllerState(connection).hasRefusedChange = false;
@@ -78,11 +77,11 @@ public record MinorityRouting(AdapterContext context) {
   private boolean needsRedirect(KafkaCall<?> call, Collection<String> topicNames) {
     return !topicNames.isEmpty()
         && topicNames.stream().allMatch(this::lacksLiveQuorum)
-        && isJavaClientOfMinority(call.getConnection());
+        && canRedirectFromMinority(call.getConnection());
   }
 
-  private boolean isJavaClientOfMinority(KafkaConnection connection) {
-    return connection.getClientLibrary() == ClientLibrary.JAVA && !hasLiveMajority();
+  private boolean canRedirectFromMinority(KafkaConnection connection) {
+    return connection.getProfile().repeatsAdminRequests() && !hasLiveMajority();
   }
 
   private boolean lacksLiveQuorum(String topicName) {

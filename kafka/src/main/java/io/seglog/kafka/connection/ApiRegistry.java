@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -71,12 +70,8 @@ public final class ApiRegistry {
   }
 
   private void negotiateVersions(KafkaCall<ApiVersionsRequest> call) {
-    ApiVersionsRequestData request = call.getRequest().data();
     call.getConnection()
-        .setClientLibrary(
-            ClientLibrary.identifyLibrary(
-                request.clientSoftwareName(), request.clientSoftwareVersion()));
-    call.getConnection().recordHandshake(call.getHeader());
+        .setProfile(ClientProfile.fromHandshake(call.getHeader(), call.getRequest().data()));
     call.sendResponse(
         listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
   }

@@ -73,8 +73,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final RequestGate requestGate;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
-  private ClientLibrary clientLibrary = ClientLibrary.OTHER;
-  private boolean hasKafkaJsHandshake;
+  private ClientProfile profile = ClientProfile.DEFAULT;
   private final Set<ApiKeys> usedApis = EnumSet.noneOf(ApiKeys.class);
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
   private final Environment environment;
@@ -231,32 +230,19 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     return sendTimeBound.findBackpressureStartNanos();
   }
 
-  /** Returns the library that the client named in ApiVersions. */
-  public ClientLibrary getClientLibrary() {
-    return clientLibrary;
+  public ClientProfile getProfile() {
+    return profile;
   }
 
-  void setClientLibrary(ClientLibrary clientLibrary) {
-    this.clientLibrary = clientLibrary;
-    if (clientLibrary == ClientLibrary.SARAMA) {
-      // It drops an idle connection only after a reset. A fetch on a closed one costs it 2 s.
+  public ClientLibrary getClientLibrary() {
+    return profile.getLibrary();
+  }
+
+  void setProfile(ClientProfile profile) {
+    this.profile = profile;
+    if (profile.ignoresEndOfStream()) {
       connection.enableResetOnExit();
     }
-  }
-
-  /** Returns whether the connection began like the bootstrap connection of a KafkaJS client. */
-  public boolean hasKafkaJsHandshake() {
-    return hasKafkaJsHandshake;
-  }
-
-  /**
-   * Java 2.0 sends the same ApiVersions version, but it assigns a correlation id to an
-   * application's request before it connects.
-   */
-  void recordHandshake(RequestHeader header) {
-    hasKafkaJsHandshake =
-        header.apiVersion() == ClientLibrary.KAFKAJS_API_VERSIONS_VERSION
-            && header.correlationId() == 0;
   }
 
   /** Returns whether the client has sent a request with {@code key} before the current one. */
@@ -411,7 +397,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     if (appendGate != null && response instanceof ProduceResponseData produceResponse) {
       produceResponse.setThrottleTimeMs(appendGate.getDelayMillis());
     }
-    if (isJavaClientOfIsolatedBroker()) {
+    if (profile.avoidsThrottlingBroker() && isolationCheck.getAsBoolean()) {
       IsolationThrottle.throttleWithoutProgress(response);
     }
     try {
@@ -481,7 +467,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
           RequestNames.describeFrame(buffer) + " is malformed: " + Failures.quoteText(e.toString()),
           e);
     }
-    if (request instanceof ProduceRequest produce && clientLibrary.needsBrokerRetries(produce)) {
+    if (request instanceof ProduceRequest produce && profile.needsBrokerRetries(produce)) {
       handlerBytes += (long) RETRIED_BATCH_COPY_COUNT * buffer.limit();
     }
     long heapBytes = reader.getHeapBytes() + handlerBytes;
@@ -499,7 +485,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     ResponseQueue.Slot slot =
         responses.reserveSlot(buffer.limit() + reader.getHeapBytes(), reservation);
     requestGate.recordAdmission(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE);
-    sendTimeBound.recordRequest(slot, header.apiKey(), clientLibrary);
+    sendTimeBound.recordRequest(slot, header.apiKey(), profile);
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
     try {
@@ -512,15 +498,13 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   private void dispatchCall(KafkaCall<AbstractRequest> call) {
-    if (isJavaClientOfIsolatedBroker() && TOPIC_ADMIN_APIS.contains(call.getHeader().apiKey())) {
+    if (profile.repeatsAdminRequests()
+        && TOPIC_ADMIN_APIS.contains(call.getHeader().apiKey())
+        && isolationCheck.getAsBoolean()) {
       call.closeConnection();
     } else {
       registry.dispatchCall(call);
     }
-  }
-
-  private boolean isJavaClientOfIsolatedBroker() {
-    return clientLibrary == ClientLibrary.JAVA && isolationCheck.getAsBoolean();
   }
 
   private void delayRequest(RequestHeader header, ByteBuffer frame, long heapBytes) {

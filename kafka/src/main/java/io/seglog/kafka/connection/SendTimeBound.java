@@ -60,7 +60,7 @@ public final class SendTimeBound {
   /** Returns how long to delay {@code call}, so that its response can advance the bound. */
   public static long computeMetadataDelayNanos(KafkaCall<MetadataRequest> call, long nowNanos) {
     KafkaConnection connection = call.getConnection();
-    if (connection.getClientLibrary() != ClientLibrary.LIBRDKAFKA
+    if (!connection.getProfile().sendsMetadataInBackground()
         || nowNanos - connection.getNotBeforeNanos() < MIN_LATE_NANOS
         || connection.hasUsedApi(ApiKeys.PRODUCE)
         || connection.hasUsedApi(ApiKeys.FETCH)) {
@@ -74,10 +74,10 @@ public final class SendTimeBound {
     return mayBeAdminClient ? BACKLOG_GAP_NANOS : 0;
   }
 
-  void recordRequest(ResponseQueue.Slot slot, ApiKeys key, ClientLibrary library) {
+  void recordRequest(ResponseQueue.Slot slot, ApiKeys key, ClientProfile profile) {
     // A Metadata response names this broker as the controller, so changes may move here.
     advancingSlot = key == ApiKeys.METADATA || CHANGE_APIS.contains(key) ? slot : null;
-    isBackgroundRequest = key == ApiKeys.METADATA && library == ClientLibrary.LIBRDKAFKA;
+    isBackgroundRequest = key == ApiKeys.METADATA && profile.sendsMetadataInBackground();
     if (isBackgroundRequest) {
       backgroundArrivalNanos = environment.clock().getNanoTime();
     }

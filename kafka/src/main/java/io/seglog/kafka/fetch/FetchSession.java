@@ -3,7 +3,6 @@ package io.seglog.kafka.fetch;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
@@ -137,17 +136,16 @@ final class FetchSession {
    * stays there as at a preferred replica.
    */
   boolean needsPreferredLeader() {
-    return !datacenter.isEmpty() && connection.getClientLibrary() != ClientLibrary.JAVA;
+    return !datacenter.isEmpty() && !connection.getProfile().leavesPreferredReplicaOnError();
   }
 
   /**
    * Returns whether an offset beyond the end must first get an error that refreshes the metadata.
-   * Redirected librdkafka takes the leader for a follower, and ignores its OFFSET_OUT_OF_RANGE.
    * Every second call for {@code key} returns false.
    */
   boolean tryRequestMetadataRefresh(SessionPartition.Key key) {
     return !datacenter.isEmpty()
-        && connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA
+        && connection.getProfile().ignoresOutOfRangeAfterRedirect()
         && !refreshedKeys.remove(key)
         && refreshedKeys.add(key);
   }

@@ -6,7 +6,7 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.metadata.admin.ShardMonitor;
@@ -68,7 +68,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             listOffset(
                 topic,
                 partition,
-                connection.getClientLibrary(),
+                connection.getProfile(),
                 result -> {
                   storeFoundOffset(connection, topic, partition, result);
                   done.accept(describeOffset(topic, partition, result));
@@ -85,14 +85,14 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   private void listOffset(
       TopicSelector topic,
       ListOffsetsPartition request,
-      ClientLibrary library,
+      ClientProfile profile,
       Consumer<Result<FindOffsetResponse>> callback) {
     findOffset(
         topic,
         request.partitionIndex(),
         request.timestamp(),
         result -> {
-          if (!library.handlesAllRetries() && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
+          if (!profile.handlesAllRetries() && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
             askLeader(
                 topic, request, answer -> callback.accept(answer.isSuccess() ? answer : result));
           } else {

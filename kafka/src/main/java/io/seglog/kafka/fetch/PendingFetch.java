@@ -3,7 +3,6 @@ package io.seglog.kafka.fetch;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.LeaderHints;
 import io.seglog.kafka.cluster.TopicSelector;
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.runtime.Cancellable;
@@ -108,9 +107,9 @@ final class PendingFetch {
       quota.chargeBytes(sizeBytes);
       response.setThrottleTimeMs(Math.min(MAX_THROTTLE_MILLIS, quota.getDelayMillis()));
     }
-    // sarama sleeps for 2 s after any error, but follows a preferred replica at once.
+
     boolean redirectsWithoutError =
-        call.getConnection().getClientLibrary() == ClientLibrary.SARAMA
+        call.getConnection().getProfile().pausesAfterFetchError()
             && call.getVersion() >= FIRST_PREFERRED_REPLICA_VERSION;
     var responsesByTopic = new HashMap<TopicSelector, FetchableTopicResponse>();
     for (SessionPartition partition :

@@ -3,7 +3,6 @@ package io.seglog.kafka.fetch;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.ConsumerPositions;
 import io.seglog.kafka.cluster.ConsumerPositions.Position;
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.ErrorCode;
@@ -49,10 +48,10 @@ record PositionTracker(
    * after a deletion.
    */
   boolean needsResetOnDeletion(Position position, int index, long fetchOffset, int leaderEpoch) {
-    ClientLibrary library = connection.getClientLibrary();
+
     boolean validatesPosition =
         leaderEpoch >= 0
-            && (library == ClientLibrary.JAVA || library == ClientLibrary.LIBRDKAFKA)
+            && connection.getProfile().handlesAllRetries()
             && (position.hasRecords()
                 || positions.isValidated(connection, position.topicId().getRangeId(index)));
     return !validatesPosition

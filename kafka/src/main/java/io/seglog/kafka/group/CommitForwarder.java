@@ -1,7 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
@@ -37,8 +37,8 @@ final class CommitForwarder {
     commitQueue = new ConcurrencyLimiter(groups.getEventLoop(), 1);
   }
 
-  static boolean matchesRequest(ClientLibrary library, short version) {
-    return library == ClientLibrary.OTHER && version == KAFKAJS_VERSION;
+  static boolean matchesRequest(ClientProfile profile, short version) {
+    return profile.mayKeepMetadataUntilDisconnect() && version == KAFKAJS_VERSION;
   }
 
   /** Returns whether a commit has identified the connection as one of KafkaJS. */

@@ -1,7 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.coordinator.CoordinatorLocator;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -14,7 +14,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest;
 
 /** FindCoordinator. */
 record FindCoordinatorHandler(
-    CoordinatorLocator locator, ClientLibrary library, Runnable connectionCloser) {
+    CoordinatorLocator locator, ClientProfile profile, Runnable connectionCloser) {
   void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
     var response = new FindCoordinatorResponseData();
     byte keyType = request.data().keyType();
@@ -43,10 +43,9 @@ record FindCoordinatorHandler(
     var coordinator =
         new FindCoordinatorResponseData.Coordinator().setKey(key).setNodeId(-1).setPort(-1);
     if (keyType != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
-      // librdkafka retries every other error until a timeout, and the Java client drops this one's
-      // message.
+
       Errors error =
-          library == ClientLibrary.LIBRDKAFKA
+          profile.retriesInvalidCoordinatorRequest()
               ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
               : Errors.INVALID_REQUEST;
       return coordinator
@@ -55,7 +54,7 @@ record FindCoordinatorHandler(
     }
     // A KafkaJS consumer stops for good if no broker names a coordinator.
     Result<Member> result =
-        (library.handlesAllRetries() ? locator.checkConnected() : Result.DONE)
+        (profile.handlesAllRetries() ? locator.checkConnected() : Result.DONE)
             .flatMap(_ ->
                 key.isEmpty()
                     ? Result.ofValue(locator.membership().getLocalMember())

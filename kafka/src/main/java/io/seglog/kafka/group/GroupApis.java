@@ -6,7 +6,7 @@ import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.kafka.connection.ApiRegistry;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.PauseDetector;
@@ -70,7 +70,7 @@ public record GroupApis(
                 call,
                 new FindCoordinatorHandler(
                         groups.getLocator(),
-                        call.getConnection().getClientLibrary(),
+                        call.getConnection().getProfile(),
                         () -> connectionLoop.execute(call.getConnection()::close))
                     ::findCoordinators));
     registerMembershipApis();
@@ -93,7 +93,7 @@ public record GroupApis(
             dispatchCall(
                 call,
                 new OffsetFetchHandler(
-                        groups, call.getConnection().getClientLibrary(), call.getReservation())
+                        groups, call.getConnection().getProfile(), call.getReservation())
                     ::fetchOffsets));
     var admin = new GroupAdminHandler(groups);
     registerApi(
@@ -119,7 +119,7 @@ public record GroupApis(
         groups,
         getCommitSession(call),
         getCommitForwarder(call),
-        call.getConnection().getClientLibrary());
+        call.getConnection().getProfile());
   }
 
   private CommitForwarder getCommitForwarder(KafkaCall<?> call) {
@@ -144,13 +144,13 @@ public record GroupApis(
       startNanos =
           Math.min(startNanos, pauseDetector.findPauseStartNanos(connection).orElse(startNanos));
     }
-    // librdkafka's admin client does not repeat a commit after a disconnect.
+
     GroupCoordinator coordinator = groups.getLocalCoordinator();
     CommitTicket.Builder ticket =
         coordinator.createTicket(startNanos).toBuilder()
             .setIsOfConnection(true)
-            .setUsesShardClock(connection.getClientLibrary() != ClientLibrary.JAVA);
-    if (!connection.getClientLibrary().handlesAllRetries()) {
+            .setUsesShardClock(!connection.getProfile().repeatsAdminRequests());
+    if (!connection.getProfile().handlesAllRetries()) {
       // The others share a connection with their fetches, so it predates a move of the group.
       ticket.setFirstCommitNanos(coordinator.createCurrentTicket().getNanos());
     }
@@ -189,7 +189,7 @@ public record GroupApis(
                 new HeartbeatHandler(
                         groups,
                         getCommitForwarder(call),
-                        call.getConnection().getClientLibrary(),
+                        call.getConnection().getProfile(),
                         () -> connectionLoop.execute(call.getConnection()::close))
                     ::handleHeartbeat));
     registerMembershipApi(
@@ -237,7 +237,7 @@ public record GroupApis(
         call -> {
           KafkaConnection connection = call.getConnection();
           GroupCoordinator coordinator = groups.getLocalCoordinator();
-          ClientLibrary library = connection.getClientLibrary();
+          ClientProfile profile = connection.getProfile();
           var client =
               new MemberClient(
                   call.getHeader().clientId(),
@@ -261,7 +261,7 @@ public record GroupApis(
                               client,
                               request,
                               response -> {
-                                if (library == ClientLibrary.JAVA) {
+                                if (profile.refreshesMetadataOnDisconnect()) {
                                   disconnectOutdatedLeader(
                                       connection, result.getValue(), response.getValue());
                                 }

@@ -1,7 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
@@ -23,7 +23,7 @@ import org.apache.kafka.common.requests.HeartbeatRequest;
 record HeartbeatHandler(
     GroupService groups,
     CommitForwarder forwarder,
-    ClientLibrary library,
+    ClientProfile profile,
     Runnable connectionCloser) {
   void handleHeartbeat(HeartbeatRequest request, Consumer<Result<ApiMessage>> callback) {
     HeartbeatRequestData data = request.data();
@@ -33,7 +33,7 @@ record HeartbeatHandler(
     Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
     Consumer<Result<ClassicHeartbeatResponse>> respond =
         result -> sendResponse(result, member.hasInstanceId(), callback);
-    if (library.handlesAllRetries()) {
+    if (profile.handlesAllRetries()) {
       heartbeat.setToleratesUnavailableRanges(true);
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
     } else {
@@ -62,18 +62,15 @@ record HeartbeatHandler(
     boolean hasOmittedTopic = result.isSuccess() && result.getValue().getHasOmittedTopic();
     boolean hasOmittedRange = result.isSuccess() && result.getValue().getHasOmittedRange();
     boolean needsRebalance =
-        (hasOmittedTopic && library == ClientLibrary.LIBRDKAFKA)
-            || (hasOmittedRange && (library != ClientLibrary.JAVA || isStaticMember));
+        (hasOmittedTopic && profile.findsTopicsInRebalance())
+            || (hasOmittedRange && (!profile.refreshesMetadataOnDisconnect() || isStaticMember));
     short errorCode = needsRebalance ? Errors.REBALANCE_IN_PROGRESS.code() : getErrorCode(result);
     callback.accept(Result.ofValue(new HeartbeatResponseData().setErrorCode(errorCode)));
     boolean needsDisconnect =
-        switch (library) {
-          case JAVA ->
-              hasOmittedRange
-                  || (result.isSuccess() && result.getValue().getNeedsMetadataRefresh());
-          case OTHER -> hasOmittedTopic || (hasOmittedRange && !forwarder.hasReceivedCommit());
-          case LIBRDKAFKA, SARAMA -> false;
-        };
+        profile.refreshesMetadataOnDisconnect()
+            ? hasOmittedRange || (result.isSuccess() && result.getValue().getNeedsMetadataRefresh())
+            : profile.mayKeepMetadataUntilDisconnect()
+                && (hasOmittedTopic || (hasOmittedRange && !forwarder.hasReceivedCommit()));
     if (needsDisconnect) {
       connectionCloser.run();
     }

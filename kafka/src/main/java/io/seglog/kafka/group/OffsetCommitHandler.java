@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
@@ -34,7 +34,7 @@ import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
 record OffsetCommitHandler(
-    GroupService groups, CommitSession session, CommitForwarder forwarder, ClientLibrary library) {
+    GroupService groups, CommitSession session, CommitForwarder forwarder, ClientProfile profile) {
   void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
     OffsetCommitRequestData data = request.data();
     var commit =
@@ -47,8 +47,8 @@ record OffsetCommitHandler(
               .setEpoch(data.generationIdOrMemberEpoch());
       Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
     } else {
-      // A fenced KIP-848 member of Java keeps its member id, but sends no epoch.
-      commit.setIsFromFormerMember(library == ClientLibrary.JAVA && !data.memberId().isEmpty());
+
+      commit.setIsFromFormerMember(profile.commitsAsFencedMember() && !data.memberId().isEmpty());
     }
     for (var topic : data.topics()) {
       commit
@@ -62,7 +62,7 @@ record OffsetCommitHandler(
     }
     Consumer<Result<GroupOffsetsResponse>> respond =
         result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome)));
-    if (commit.hasMember() && CommitForwarder.matchesRequest(library, request.version())) {
+    if (commit.hasMember() && CommitForwarder.matchesRequest(profile, request.version())) {
       forwarder.commitOffsets(commit.build(), respond);
     } else {
       session.commitOffsets(commit, respond);
@@ -173,7 +173,7 @@ record OffsetCommitHandler(
   private Errors getCommitError(TopicOffsets outcome, int partitionIndex) {
     ErrorCode code = outcome.getFailure().getCode();
     return code == ErrorCode.GROUP_NOT_EMPTY
-            || (code == ErrorCode.COORDINATOR_LOADING && !library.handlesAllRetries())
+            || (code == ErrorCode.COORDINATOR_LOADING && !profile.handlesAllRetries())
         ? Errors.UNKNOWN_MEMBER_ID
         : getError(outcome, partitionIndex);
   }

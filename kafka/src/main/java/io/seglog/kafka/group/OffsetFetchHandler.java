@@ -2,7 +2,7 @@ package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /** OffsetFetch. */
 record OffsetFetchHandler(
-    GroupService groups, ClientLibrary library, MemoryBudget.Reservation reservation) {
+    GroupService groups, ClientProfile profile, MemoryBudget.Reservation reservation) {
   /** A partition of the response, while it is built and encoded. */
   private static final int HEAP_BYTES_PER_PARTITION = 128;
 
@@ -103,7 +103,7 @@ record OffsetFetchHandler(
         partitionsByTopic,
         result -> {
           boolean failsByPartition =
-              library == ClientLibrary.LIBRDKAFKA
+              profile.retriesOffsetFetchByPartition()
                   && version >= FIRST_VERSION_WITH_UNSTABLE_OFFSETS
                   && !partitionsByTopic.isEmpty();
           Result<OffsetFetchResponseGroup> response =

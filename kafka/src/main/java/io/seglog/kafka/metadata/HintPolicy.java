@@ -1,5 +1,6 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -16,8 +17,6 @@ record HintPolicy(
     KafkaConnection connection, int firstCorrelationId, boolean firstRequestNamedTopics) {
   /** From librdkafka 2.11. Before 2.10, an entry with an error removes the cached routes. */
   private static final int FIRST_ROUTE_RETAINING_VERSION = 13;
-
-  private static final int KAFKAJS_VERSION = 6;
 
   /** The entries of an unavailable topic whose last routes are known. */
   enum Format {
@@ -49,28 +48,26 @@ record HintPolicy(
   }
 
   Format selectFormat(MetadataRequest request, int topicCount) {
-    return switch (connection.getClientLibrary()) {
-      case JAVA -> Format.ERROR_AND_ROUTES;
-      case LIBRDKAFKA -> selectLibrdkafkaFormat(request, topicCount);
-      case SARAMA, OTHER -> selectGenericFormat(request, topicCount);
-    };
+    ClientProfile profile = connection.getProfile();
+    if (profile.prefersErrorOfRepeatedTopic()) {
+      return Format.ERROR_AND_ROUTES;
+    }
+    return profile.readsOneEntryOfRepeatedTopic()
+        ? selectSingleEntryFormat(request, topicCount)
+        : selectGenericFormat(request, topicCount);
   }
 
-  /**
-   * Returns whether {@code call} only fills the cache of a new KafkaJS client. Before that client
-   * gives a listing to its caller or matches a pattern, it sends a second request.
-   */
-  boolean isKafkaJsBootstrapRequest(KafkaCall<MetadataRequest> call) {
-    return call.getVersion() == KAFKAJS_VERSION
-        && connection.hasKafkaJsHandshake()
+  /** Returns whether {@code call} only fills the cache of a new client. */
+  boolean isDiscardedListing(KafkaCall<MetadataRequest> call) {
+    return connection.getProfile().discardsFirstListing()
         && call.getHeader().correlationId() == firstCorrelationId;
   }
 
   /** DescribeTopics, which rejects a repeated topic, never permits creation. */
-  private Format selectLibrdkafkaFormat(MetadataRequest request, int topicCount) {
+  private Format selectSingleEntryFormat(MetadataRequest request, int topicCount) {
     boolean hasProduced = connection.hasUsedApi(ApiKeys.PRODUCE);
     boolean allowsCreation =
-        request.version() >= ListingDetail.FIRST_AUTO_CREATION_VERSION
+        request.version() >= ClientProfile.FIRST_AUTO_CREATION_VERSION
             && request.allowAutoTopicCreation();
     if (!hasProduced && !allowsCreation && !isRoutingConnection()) {
       return Format.ERROR_ONLY;
@@ -86,7 +83,7 @@ record HintPolicy(
 
   /** An admin client's lookup does not permit the creation of the topics that it names. */
   private Format selectGenericFormat(MetadataRequest request, int topicCount) {
-    if (request.version() < ListingDetail.FIRST_AUTO_CREATION_VERSION) {
+    if (request.version() < ClientProfile.FIRST_AUTO_CREATION_VERSION) {
       return Format.ERROR_AND_MARKED_ROUTES;
     }
     if (request.allowAutoTopicCreation()) {

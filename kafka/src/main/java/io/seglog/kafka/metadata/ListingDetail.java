@@ -1,6 +1,5 @@
 package io.seglog.kafka.metadata;
 
-import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import org.apache.kafka.common.requests.MetadataRequest;
 
@@ -18,21 +17,10 @@ enum ListingDetail {
    */
   NAMES_WITH_FATAL_ERROR;
 
-  static final int FIRST_AUTO_CREATION_VERSION = 4;
-  private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
-
-  /**
-   * Returns {@link #NAMES} only for a request that cannot come from a pattern subscription.
-   * librdkafka never allows the creation of topics in those.
-   */
+  /** Returns {@link #NAMES} only for a request that cannot come from a pattern subscription. */
   static ListingDetail selectDetail(KafkaCall<MetadataRequest> call) {
-    ClientLibrary library = call.getConnection().getClientLibrary();
     boolean isAdminRequest =
-        library == ClientLibrary.JAVA
-            ? call.getHeader().clientId().startsWith(JAVA_ADMIN_CLIENT_ID_PREFIX)
-            : library == ClientLibrary.LIBRDKAFKA
-                && call.getVersion() >= FIRST_AUTO_CREATION_VERSION
-                && call.getRequest().allowAutoTopicCreation();
+        call.getConnection().getProfile().isAdminListing(call.getHeader(), call.getRequest());
     return isAdminRequest ? NAMES : ALL_LEADERS;
   }
 }
