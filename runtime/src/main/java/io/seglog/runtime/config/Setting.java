@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 public record Setting<T>(
     String key, String defaultValue, String description, Function<String, T> parser) {
 
-  private static final Pattern PATH = Pattern.compile("(?![\"'~$])(?!.*\\s[#;])[^,]*");
+  private static final Pattern PATH = Pattern.compile("(?![\"'~$])(?!.*\\s#)[^,;]*");
 
   public static Setting<String> ofText(String key, String defaultValue, String description) {
     return new Setting<>(key, defaultValue, description, text -> text);
@@ -28,6 +28,7 @@ public record Setting<T>(
         defaultValue,
         description,
         text -> {
+          SettingsFile.requireVisibleText(text);
           if (!pattern.matcher(text).matches()) {
             throw new IllegalArgumentException("expected " + expectedForm);
           }
@@ -41,7 +42,7 @@ public record Setting<T>(
    */
   public static Setting<String> ofPath(String key, String description) {
     return ofPattern(
-        key, "", PATH, "one path without quotes, ~, $, commas or a trailing comment", description);
+        key, "", PATH, "one path without quotes, ~, $, commas, semicolons or a trailing comment", description);
   }
 
   public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {

@@ -11,11 +11,31 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads configuration files, which are UTF-8 with or without a byte order mark. */
 public final class SettingsFile {
+  private static final Pattern INVISIBLE_CHARACTER =
+      Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}&&[^ ]]");
+
   private SettingsFile() {}
+
+  /**
+   * Throws an {@link IllegalArgumentException} if {@code text} has a character that an editor does
+   * not show, such as a no-break space. Stripping it could select another directory or resource
+   * than the one that the text has named so far.
+   */
+  public static void requireVisibleText(String text) {
+    Matcher matcher = INVISIBLE_CHARACTER.matcher(text);
+    if (matcher.find()) {
+      int codePoint = text.codePointAt(matcher.start());
+      throw new IllegalArgumentException(
+          "remove the invisible character U+%04X (%s)"
+              .formatted(codePoint, Character.getName(codePoint)));
+    }
+  }
 
   public static String readText(Path file) throws IOException {
     try {

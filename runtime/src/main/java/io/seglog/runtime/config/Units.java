@@ -13,6 +13,8 @@ public final class Units {
   private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
   private static final Pattern QUANTITY =
       Pattern.compile("(\\d{1,19}(?:\\.\\d{1,9})?)\\s*([a-z]*)");
+  private static final Pattern BIT_COUNT = Pattern.compile("[\\d.]+\\s*([KMGT]i?)b");
+  private static final Pattern MONTH_COUNT = Pattern.compile("[\\d.]+\\s*M");
   private static final Map<String, Long> BYTES_BY_UNIT =
       Map.of(
           "",
@@ -65,7 +67,14 @@ public final class Units {
         "expected an integer in [%d, %d]".formatted(minimum, maximum));
   }
 
+  /** Ignores letter case, except in units such as {@code Mb}, which can also mean bits. */
   public static long parseBytes(String text) {
+    Matcher bitCount = BIT_COUNT.matcher(text.strip());
+    if (bitCount.matches()) {
+      throw new IllegalArgumentException(
+          "unit %1$sb is ambiguous between bits and bytes; give the bytes, in %1$sB"
+              .formatted(bitCount.group(1)));
+    }
     return parseQuantity(text, BYTES_BY_UNIT, "a size such as 4096, 512KiB, 64MiB or 2GiB");
   }
 
@@ -81,7 +90,12 @@ public final class Units {
             "KMGT".charAt(exponent - 1));
   }
 
+  /** Ignores letter case, except in the unit {@code M}, which can also mean months. */
   public static long parseNanos(String text) {
+    if (MONTH_COUNT.matcher(text.strip()).matches()) {
+      throw new IllegalArgumentException(
+          "unit M is ambiguous between minutes and months; use m for minutes, or d for days");
+    }
     return parseQuantity(text, NANOS_BY_UNIT, "a duration such as 500ms, 10s, 5m, 1h or 7d");
   }
 

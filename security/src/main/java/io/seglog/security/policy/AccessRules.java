@@ -2,6 +2,7 @@ package io.seglog.security.policy;
 
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicNames;
+import io.seglog.runtime.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  */
 public final class AccessRules {
   private static final String WILDCARD = "*";
+  private static final Pattern QUOTE_OR_SEPARATOR = Pattern.compile("[\"'`\\p{Pi}\\p{Pf},;]");
 
   private final Map<String, List<Grant>> grantsByPrincipal = new HashMap<>();
   private final Map<String, Map<String, Long>> limitsByPrincipal = new HashMap<>();
@@ -87,6 +90,12 @@ public final class AccessRules {
           "a rule must end with \"topic NAME\", \"group NAME\" or \"cluster\"");
     }
     String pattern = names.isEmpty() ? WILDCARD : names.getFirst();
+    SettingsFile.requireVisibleText(pattern);
+    if (QUOTE_OR_SEPARATOR.matcher(pattern).find()) {
+      throw new IllegalArgumentException(
+          "%s must be one %s name without quotes, commas or semicolons; write one rule per name"
+              .formatted(Failures.quoteText(pattern), kind));
+    }
     boolean isPrefix = pattern.endsWith(WILDCARD);
     String name = isPrefix ? pattern.substring(0, pattern.length() - 1) : pattern;
     if (name.contains(WILDCARD)
