@@ -71,6 +71,18 @@ public record ConfigHandler(AdminOperations operations) {
     return (value == null ? entry : entry.setValue(value)).build();
   }
 
+  /** A null value, as from a script's unset variable, must not reset its key to the default. */
+  static String describeNullValue(String key) {
+    return "key " + Failures.quoteText(key) + " has a null value";
+  }
+
+  private static String requireValue(String key, @Nullable String value) {
+    if (value == null) {
+      throw Errors.INVALID_REQUEST.exception(describeNullValue(key));
+    }
+    return value;
+  }
+
   static List<DescribeConfigsResourceResult> describeTopicConfig(List<ConfigEntry> overrides) {
     Map<String, String> valuesByKey =
         overrides.stream().collect(Collectors.toMap(ConfigEntry::getKey, ConfigEntry::getValue));
@@ -223,7 +235,7 @@ public record ConfigHandler(AdminOperations operations) {
 
   private static ConfigEntry planUpdate(IncrementalAlterConfigsRequestData.AlterableConfig update) {
     return switch (AlterConfigOp.OpType.forId(update.configOperation())) {
-      case SET -> createEntry(update.name(), requireNonNullElse(update.value(), ""));
+      case SET -> createEntry(update.name(), requireValue(update.name(), update.value()));
       case DELETE -> createEntry(update.name(), null);
       case null, default ->
           throw Errors.INVALID_CONFIG.exception(
@@ -256,13 +268,11 @@ public record ConfigHandler(AdminOperations operations) {
    * AlterConfigs restores the default of every key that the request omits. The shard skips the keys
    * without an override, so a reset of all keys replaces the config atomically.
    */
-  private List<ConfigEntry> planReplacement(
+  private static List<ConfigEntry> planReplacement(
       AlterConfigsRequestData.AlterConfigsResource resource, TopicInfo topic) {
     var entriesByKey = new TreeMap<String, ConfigEntry>();
-    if (operations.context().getMembership().haveAllMembersCurrentProtocol()) {
-      TopicConfigs.ALL.forEach(
-          setting -> entriesByKey.put(setting.key(), createEntry(setting.key(), null)));
-    }
+    TopicConfigs.ALL.forEach(
+        setting -> entriesByKey.put(setting.key(), createEntry(setting.key(), null)));
     topic
         .getConfigOverridesList()
         .forEach(entry -> entriesByKey.put(entry.getKey(), createEntry(entry.getKey(), null)));
@@ -272,7 +282,7 @@ public record ConfigHandler(AdminOperations operations) {
     resource
         .configs()
         .forEach(
-            config -> entriesByKey.put(config.name(), createEntry(config.name(), config.value())));
+            config -> entriesByKey.put(config.name(), createEntry(config.name(), requireValue(config.name(), config.value()))));
     return List.copyOf(entriesByKey.values());
   }
 

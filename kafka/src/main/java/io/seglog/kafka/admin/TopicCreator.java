@@ -135,6 +135,11 @@ public record TopicCreator(AdminOperations operations) {
     if (!request.assignments().isEmpty()) {
       return ASSIGNMENTS_REFUSED;
     }
+    for (var config : request.configs()) {
+      if (config.value() == null) {
+        return new ApiError(Errors.INVALID_CONFIG, ConfigHandler.describeNullValue(config.name()));
+      }
+    }
     short factor = request.replicationFactor();
     if (factor != CreateTopicsRequest.NO_REPLICATION_FACTOR
         && (factor < 1 || factor > REPLICA_COUNT)) {
@@ -166,8 +171,7 @@ public record TopicCreator(AdminOperations operations) {
                 request.numPartitions() > 0
                     ? request.numPartitions()
                     : context.getSettings().getValue(KafkaSettings.DEFAULT_PARTITION_COUNT));
-    request.configs().stream()
-        .filter(config -> config.value() != null)
+    request.configs()
         .forEach(config ->
             creation.addConfigOverrides(ConfigHandler.createEntry(config.name(), config.value())));
     return creation.build();

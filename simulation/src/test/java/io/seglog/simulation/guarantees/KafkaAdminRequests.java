@@ -81,7 +81,7 @@ final class KafkaAdminRequests {
   }
 
   /** For version 2. */
-  static AlterConfigsRequestData buildReplacement(String name, String key, String value) {
+  static AlterConfigsRequestData buildReplacement(String name, String key, @Nullable String value) {
     var resource =
         new AlterConfigsRequestData.AlterConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())

@@ -20,7 +20,10 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -53,6 +56,19 @@ class KafkaTopicChangeTest extends TopicChangeTestBase {
     assertThat(Stream.of(TOPIC, "inherited", "overridden"))
         .extracting(name -> lookUpTopic(name).getValue().getConfig().getRetentionMillis())
         .containsExactly(TimeUnit.DAYS.toMillis(7), 3_600_000L, 2000L);
+  }
+
+  @Test
+  void refusesNullConfigValue() {
+    client.callApi(buildUpdate(TOPIC, RETENTION, "-1"), 1);
+    CreateTopicsRequestData creation = buildCreate("archive");
+    creation.topics().iterator().next().configs().add(new CreatableTopicConfig().setName(RETENTION).setValue(null));
+
+    assertThat(getError(client.callApi(buildReplacement(TOPIC, RETENTION, null), 2))).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(getError(client.callApi(creation, 7))).isEqualTo(Errors.INVALID_CONFIG);
+
+    assertThat(lookUpTopic(TOPIC).getValue().getConfig().getRetentionMillis()).isEqualTo(-1);
+    assertThat(lookUpTopic("archive").isFailure()).isTrue();
   }
 
   @Test
@@ -146,6 +162,7 @@ class KafkaTopicChangeTest extends TopicChangeTestBase {
     return Errors.forCode(
         switch (message) {
           case CreateTopicsResponseData response -> response.topics().iterator().next().errorCode();
+          case AlterConfigsResponseData response -> response.responses().getFirst().errorCode();
           case DeleteTopicsResponseData response ->
               response.responses().iterator().next().errorCode();
           default -> ((CreatePartitionsResponseData) message).results().getFirst().errorCode();
