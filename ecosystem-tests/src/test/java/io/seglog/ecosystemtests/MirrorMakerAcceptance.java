@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,7 +32,9 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows docs/using/migration.md, with a dedicated MirrorMaker 2 and a real Kafka as the source. */
+/**
+ * Follows docs/using/migration.md, with a dedicated MirrorMaker 2 and a real Kafka as the source.
+ */
 class MirrorMakerAcceptance {
   private static final int PARTITION_COUNT = 3;
   private static final int RECORDS_PER_ROUND = 30_000;
@@ -62,12 +65,14 @@ class MirrorMakerAcceptance {
               List.of(
                   new NewTopic("orders", PARTITION_COUNT, (short) 1)
                       .configs(Map.of("retention.ms", "123456789", "compression.type", "zstd")),
+                  new NewTopic("payments", 1, (short) 1),
                   new NewTopic("accounts", 1, (short) 1)
                       .configs(
                           Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))))
           .all()
           .get();
       sendRecords();
+      sendTransactions();
       Process mirrorMaker = programs.startProgram("mirror-maker", createGuideCommand(0));
       AcceptanceCluster.waitForValue(() -> cluster.readRecords("orders").size(), sentCount);
       assertThat(describeTopic("orders"))
@@ -131,6 +136,31 @@ class MirrorMakerAcceptance {
     assertThat(runGuideCommand(1)).contains("orders:2:" + sentCount / PARTITION_COUNT);
     AcceptanceCluster.waitForValue(() -> cluster.readLatestValues("accounts"), expectedAccounts);
     cluster.waitForCompaction("accounts");
+    AcceptanceCluster.waitForValue(
+        () ->
+            cluster.readRecords("payments").stream()
+                .map(record -> record.get("value").getAsString())
+                .toList(),
+        List.of("first", "last"));
+  }
+
+  private void sendTransactions() {
+    var config = new HashMap<>(sourceConfig);
+    config.put("transactional.id", "payments");
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new StringSerializer())) {
+      producer.initTransactions();
+      for (String value : List.of("first", "aborted", "last")) {
+        producer.beginTransaction();
+        var _ = producer.send(new ProducerRecord<>("payments", value));
+        producer.flush();
+        if (value.equals("aborted")) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+    }
   }
 
   private String describeTopic(String name) {
@@ -200,6 +230,8 @@ class MirrorMakerAcceptance {
             log.dirs=%3$s
             log.index.size.max.bytes=131072
             offsets.topic.replication.factor=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
             """
                 .formatted(kafkaPort, kafkaPort + 1, dataDirectory));
     programs.startJava("kafka", "kafka.Kafka", config);

@@ -281,8 +281,10 @@ public record ConfigHandler(AdminOperations operations) {
         .forEach(config -> entriesByKey.remove(TopicConfigs.normalizeKey(config.name())));
     resource
         .configs()
-        .forEach(
-            config -> entriesByKey.put(config.name(), createEntry(config.name(), requireValue(config.name(), config.value()))));
+        .forEach(config ->
+            entriesByKey.put(
+                config.name(),
+                createEntry(config.name(), requireValue(config.name(), config.value()))));
     return List.copyOf(entriesByKey.values());
   }
 

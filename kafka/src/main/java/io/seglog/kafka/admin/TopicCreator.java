@@ -171,7 +171,8 @@ public record TopicCreator(AdminOperations operations) {
                 request.numPartitions() > 0
                     ? request.numPartitions()
                     : context.getSettings().getValue(KafkaSettings.DEFAULT_PARTITION_COUNT));
-    request.configs()
+    request
+        .configs()
         .forEach(config ->
             creation.addConfigOverrides(ConfigHandler.createEntry(config.name(), config.value())));
     return creation.build();

@@ -42,7 +42,11 @@ public record Setting<T>(
    */
   public static Setting<String> ofPath(String key, String description) {
     return ofPattern(
-        key, "", PATH, "one path without quotes, ~, $, commas, semicolons or a trailing comment", description);
+        key,
+        "",
+        PATH,
+        "one path without quotes, ~, $, commas, semicolons or a trailing comment",
+        description);
   }
 
   public static Setting<Boolean> ofBoolean(String key, boolean defaultValue, String description) {

@@ -62,8 +62,12 @@ class SettingsTest {
 
   @Test
   void acceptsUnambiguousUnitsInAnyLetterCase() {
-    assertThat(List.of("400mb", "400MB", "400mB")).map(Units::parseBytes).containsOnly(400_000_000L);
-    assertThat(List.of("60m", "1H", "3600S")).map(Units::parseNanos).containsOnly(3_600_000_000_000L);
+    assertThat(List.of("400mb", "400MB", "400mB"))
+        .map(Units::parseBytes)
+        .containsOnly(400_000_000L);
+    assertThat(List.of("60m", "1H", "3600S"))
+        .map(Units::parseNanos)
+        .containsOnly(3_600_000_000_000L);
   }
 
   private Map<String, String> readValues(String text) throws IOException {

@@ -62,9 +62,15 @@ class KafkaTopicChangeTest extends TopicChangeTestBase {
   void refusesNullConfigValue() {
     client.callApi(buildUpdate(TOPIC, RETENTION, "-1"), 1);
     CreateTopicsRequestData creation = buildCreate("archive");
-    creation.topics().iterator().next().configs().add(new CreatableTopicConfig().setName(RETENTION).setValue(null));
+    creation
+        .topics()
+        .iterator()
+        .next()
+        .configs()
+        .add(new CreatableTopicConfig().setName(RETENTION).setValue(null));
 
-    assertThat(getError(client.callApi(buildReplacement(TOPIC, RETENTION, null), 2))).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(getError(client.callApi(buildReplacement(TOPIC, RETENTION, null), 2)))
+        .isEqualTo(Errors.INVALID_REQUEST);
     assertThat(getError(client.callApi(creation, 7))).isEqualTo(Errors.INVALID_CONFIG);
 
     assertThat(lookUpTopic(TOPIC).getValue().getConfig().getRetentionMillis()).isEqualTo(-1);
