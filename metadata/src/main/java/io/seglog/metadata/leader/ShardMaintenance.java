@@ -31,6 +31,7 @@ final class ShardMaintenance implements ShardListener {
   private final RepairPlanner repairPlanner;
   private final ProducerStateEvictor evictor;
   private final CompactionPlanner compactionPlanner;
+  private final GroupStateExpirer groupStateExpirer;
   private final Cancellable timer;
 
   ShardMaintenance(
@@ -48,6 +49,7 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner = new RepairPlanner(context, state.getTopics());
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
     compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());
+    groupStateExpirer = new GroupStateExpirer(state.getGroupStates(), proposer);
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
       if (topic.isDeleting()) {
@@ -130,5 +132,6 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner.runTick();
     evictor.runTick();
     compactionPlanner.runTick();
+    groupStateExpirer.runTick(TICK_NANOS);
   }
 }

@@ -49,6 +49,9 @@ public final class OperationValidator {
       case COMMIT_COMPACTION -> validateOutput(operation.getCommitCompaction());
       case ADVANCE_GROUP_EPOCH -> validateAdvance(operation.getAdvanceGroupEpoch());
       case COMMIT_OFFSETS -> validateOffsets(operation.getCommitOffsets().getOffsetsList());
+      case WRITE_GROUP_STATE -> validateGroup(operation.getWriteGroupState().getKey().getGroup());
+      case READ_GROUP_STATE ->
+          checkNonNegative("offset_bytes", operation.getReadGroupState().getOffsetBytes());
       case KIND_NOT_SET ->
           Failures.create(
               ErrorCode.UNSUPPORTED, "operation kind is absent or unknown to this broker");

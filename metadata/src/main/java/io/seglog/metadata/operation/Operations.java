@@ -9,6 +9,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GroupStateKey;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
@@ -43,6 +44,7 @@ public final class Operations {
           "the broker has no complete shard map: it is joining, or the cluster is not initialized");
 
   private static final int QUEUE_ENTRY_OVERHEAD_BYTES = 256;
+  private static final int HIGHEST_HASH_BIT = 1 << 30;
 
   private Operations() {}
 
@@ -57,7 +59,7 @@ public final class Operations {
     };
   }
 
-  /** Returns the name hash of the operation's topic, or 0 if it has no topic. */
+  /** Returns the name hash of the operation's topic or group, or 0 if it has neither. */
   public static int getNameHash(Operation operation) {
     return switch (operation.getKindCase()) {
       case CREATE_TOPIC -> getNameHash(operation.getCreateTopic().getTopicId());
@@ -77,6 +79,8 @@ public final class Operations {
       case COMMIT_OFFSETS -> getNameHash(operation.getCommitOffsets().getWriter().getKey());
       case DELETE_GROUP_OFFSETS -> getNameHash(operation.getDeleteGroupOffsets().getKey());
       case FETCH_OFFSETS -> getNameHash(operation.getFetchOffsets());
+      case WRITE_GROUP_STATE -> getNameHash(operation.getWriteGroupState().getKey());
+      case READ_GROUP_STATE -> getNameHash(operation.getReadGroupState().getKey());
       case UPDATE_REPLICA ->
           getNameHash(operation.getUpdateReplica().getReplica().getSegment().getRange());
       case LIST_TOPICS, LIST_GROUP_TOPICS, LIST_REPLICAS, GET_SHARD_HEALTH, KIND_NOT_SET -> 0;
@@ -125,6 +129,10 @@ public final class Operations {
     return lookup.getName().isEmpty()
         ? getNameHash(lookup.getTopicId())
         : TopicNames.hashName(lookup.getName());
+  }
+
+  public static int getNameHash(GroupStateKey key) {
+    return TopicNames.hashName(key.getGroup()) ^ (key.getIsOutageMarker() ? HIGHEST_HASH_BIT : 0);
   }
 
   private static int getNameHash(TopicKey topic) {

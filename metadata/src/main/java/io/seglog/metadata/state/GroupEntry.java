@@ -89,6 +89,11 @@ final class GroupEntry {
     if (commit.hasHasMembers()) {
       hasMembers = commit.getHasMembers();
     }
+    if (commit.getOutageCount() > advance.getMembership().getOutageCount()) {
+      AdvanceGroupEpoch.Builder raised = advance.toBuilder();
+      raised.getMembershipBuilder().setOutageCount(commit.getOutageCount());
+      advance = raised.build();
+    }
     lastSequence = commit.getSequence();
     expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
   }

@@ -81,6 +81,9 @@ final class OffsetTable {
   Result<Reply> advanceEpoch(Topic topic, AdvanceGroupEpoch advance, CommandContext context) {
     GroupEntry entry = findEntry(advance.getKey());
     boolean isRetry = entry != null && entry.getAdvance().getRequestId() == advance.getRequestId();
+    if (!MembershipFence.admitsAdvance(entry == null ? null : entry.getAdvance(), advance)) {
+      return Result.ofFailure(MembershipFence.OUTDATED);
+    }
     var reply = GroupOffsets.newBuilder();
     if (entry != null && !isRetry) {
       reply

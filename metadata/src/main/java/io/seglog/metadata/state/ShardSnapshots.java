@@ -7,6 +7,7 @@ import com.google.protobuf.MessageLite;
 import io.seglog.protocol.ChunkedOutputStream;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.shard.GroupRecord;
+import io.seglog.protocol.message.shard.GroupStateRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class ShardSnapshots {
       GroupRecord record = entry.toRecord();
       records.add(() -> record);
     }
+    state.getGroupStates().captureEntries().forEach(record -> records.add(() -> record));
     return () -> encodeRecords(records);
   }
 
@@ -95,6 +97,9 @@ public final class ShardSnapshots {
     }
     for (int index = 0; index < header.getGroupCount(); index++) {
       state.getOffsets().addEntry(GroupRecord.parseFrom(input.readByteArray()));
+    }
+    for (int index = 0; index < header.getGroupStateCount(); index++) {
+      state.getGroupStates().addEntry(GroupStateRecord.parseFrom(input.readByteArray()));
     }
     return state;
   }

@@ -53,6 +53,7 @@ public final class ShardState {
 
   private final TopicTable topics;
   private final OffsetTable offsets;
+  private final GroupStateTable groupStates;
   private final TopicCommands topicCommands;
   private final SealTimes sealTimes;
 
@@ -63,6 +64,7 @@ public final class ShardState {
   ShardState(int shardId, ShardRecord record) {
     topics = new TopicTable(shardId, record);
     offsets = new OffsetTable(record);
+    groupStates = new GroupStateTable(record);
     sealTimes = new SealTimes(topics, record.getPassedTimeMillis());
     topicCommands = new TopicCommands(topics, offsets, record);
   }
@@ -75,8 +77,13 @@ public final class ShardState {
     return sealTimes;
   }
 
+  public GroupStateTable getGroupStates() {
+    return groupStates;
+  }
+
+  /** Includes the group states, which use what the offsets leave of their limit. */
   public long getOffsetBytes() {
-    return offsets.getSizeBytes();
+    return offsets.getSizeBytes() + groupStates.getSizeBytes();
   }
 
   /** Applies the commands in order, and returns the result of each. */
@@ -99,6 +106,7 @@ public final class ShardState {
     sealTimes.recordBatch(batch, context);
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
+    groupStates.evictEntries(computeMaxGroupStateBytes(context));
     return results;
   }
 
@@ -159,6 +167,9 @@ public final class ShardState {
                 .flatMap(_ -> offsets.resolveEntry(writer))
                 .map(_ -> builder);
           }
+          case READ_GROUP_STATE ->
+              Result.ofValue(
+                  builder.setGroupState(groupStates.readPage(operation.getReadGroupState())));
           case LIST_GROUP_TOPICS -> {
             ListGroupTopics request = operation.getListGroupTopics();
             yield Result.ofValue(
@@ -191,6 +202,7 @@ public final class ShardState {
     var record = ShardRecord.newBuilder().setPassedTimeMillis(sealTimes.getPassedMillis());
     topics.writeTo(record);
     offsets.writeTo(record);
+    groupStates.writeTo(record);
     return topicCommands.captureHistories(record);
   }
 
@@ -217,6 +229,7 @@ public final class ShardState {
                   RangeCommands.evictProducerState(
                       topic, command.getEvictProducerState(), context));
       case LIMIT_SEAL_TIMES -> sealTimes.limitSealTimes(context);
+      case EXPIRE_GROUP_STATES -> groupStates.expireEntries(command.getExpireGroupStates());
       case KIND_NOT_SET -> throw new MalformedDataException("command kind is unknown");
     };
   }
@@ -278,10 +291,17 @@ public final class ShardState {
             .resolveTopic(commit.getWriter().getKey().getTopicId())
             .flatMap(topic -> offsets.commitOffsets(topic, commit, context));
       }
+      case WRITE_GROUP_STATE ->
+          groupStates.applyWrite(
+              operation.getWriteGroupState(), computeMaxGroupStateBytes(context));
       case DELETE_GROUP_OFFSETS -> offsets.deleteOffsets(operation.getDeleteGroupOffsets());
       default ->
           throw new MalformedDataException("kind=" + operation.getKindCase() + " is not a write");
     };
+  }
+
+  private long computeMaxGroupStateBytes(CommandContext context) {
+    return context.maxOffsetBytes() - offsets.getSizeBytes();
   }
 
   private Result<Reply> applyRetention(Topic topic, CommandContext context) {
