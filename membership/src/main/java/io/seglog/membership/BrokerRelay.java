@@ -155,7 +155,7 @@ public final class BrokerRelay {
     List<Member> candidates =
         membership.listMembers().stream()
             .filter(member -> member.getBrokerId() != localId && member.getBrokerId() != targetId)
-            .filter(member -> member.liveness() == Liveness.ALIVE && member.hasCurrentProtocol())
+            .filter(member -> member.liveness() == Liveness.ALIVE)
             .toList();
     return candidates.isEmpty()
         ? null

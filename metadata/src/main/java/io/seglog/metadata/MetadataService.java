@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** Executes linearizable operations on the shard that owns them. Each loop has its own instance. */
 public interface MetadataService {
-  /** The shard is unknown, or its leader is of a release that sends each notice only once. */
+  /** The shard is unknown. */
   long NO_NOTICE_TERM = -1;
 
   /**

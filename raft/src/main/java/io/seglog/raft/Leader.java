@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * {@link RaftNode#flushOutput}.
  */
 public final class Leader {
-  /** The version that is assumed for a member which has not reported one. */
-  public static final int FIRST_COMMAND_VERSION = 1;
-
   private final LocalMember local;
   private final RaftLog log;
   private final long firstIndexOfTerm;
@@ -107,17 +104,6 @@ public final class Leader {
       timeoutNowSent = false;
       local.driver.countEvent(RaftEvent.LEADERSHIP_TRANSFERS);
     }
-  }
-
-  /** Returns the highest command version that every member is known to support. */
-  public int getCommonCommandVersion() {
-    int version = local.options.maxCommandVersion();
-    for (MemberId member : replicatorsByMember.keySet()) {
-      PeerContacts.Contact contact = local.contacts.findContact(member);
-      version =
-          Math.min(version, contact == null ? FIRST_COMMAND_VERSION : contact.maxCommandVersion());
-    }
-    return version;
   }
 
   /**

@@ -185,7 +185,6 @@ final class LocalMember {
             .setIncarnation(incarnation)
             .setRecoveryState(state)
             .setLowPriority(lowPriority)
-            .setMaxCommandVersion(options.maxCommandVersion())
             .build());
   }
 }

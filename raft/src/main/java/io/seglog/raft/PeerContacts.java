@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** What each other member reported in its last message, and how long ago. */
 final class PeerContacts {
   /** The header of a message that arrived at {@code tick}. */
-  record Contact(
-      long tick, RecoveryState recoveryState, boolean lowPriority, int maxCommandVersion) {}
+  record Contact(long tick, RecoveryState recoveryState, boolean lowPriority) {}
 
   private final Map<MemberId, Contact> contactsByMember = new LinkedHashMap<>();
   private long tick;
@@ -26,12 +25,7 @@ final class PeerContacts {
 
   void recordMessage(MemberId sender, RaftMessage message) {
     contactsByMember.put(
-        sender,
-        new Contact(
-            tick,
-            message.getRecoveryState(),
-            message.getLowPriority(),
-            message.getMaxCommandVersion()));
+        sender, new Contact(tick, message.getRecoveryState(), message.getLowPriority()));
   }
 
   void removeBroker(int brokerId) {

@@ -41,7 +41,7 @@ class LogReplicationTest {
 
   @Test
   void quorumForEntryOfEarlierTermDoesNotCommitIt() {
-    var group = new TestGroup("ABC", new RaftOptions(1, 1 << 20, 100), 1);
+    var group = new TestGroup("ABC", new RaftOptions(1 << 20, 100), 1);
     group.replicateCommand('A', "A", "earlier");
     assertThat(group.runElection('C', "BC")).isTrue();
     group.runElection('A', "A");
@@ -127,7 +127,7 @@ class LogReplicationTest {
 
   /** Only B is low on memory. */
   private static TestGroup createGroupWithLargeSnapshots() {
-    var group = new TestGroup("ABC", new RaftOptions(1, 1500, 1 << 20), 1);
+    var group = new TestGroup("ABC", new RaftOptions(1500, 1 << 20), 1);
     group.getNode('B').setLowMemory(true);
     group.commitCommands('A', "ABC", 1000);
     return group;

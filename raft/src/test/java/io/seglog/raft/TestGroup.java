@@ -24,8 +24,8 @@ import java.util.random.RandomGenerator;
  */
 final class TestGroup {
   static final String ALL = "ABCDEFGH";
-  static final RaftOptions DEFAULT_OPTIONS = new RaftOptions(1, 1 << 20, 1 << 20);
-  static final RaftOptions SMALL_LOG_OPTIONS = new RaftOptions(1, 1500, 400);
+  static final RaftOptions DEFAULT_OPTIONS = new RaftOptions(1 << 20, 1 << 20);
+  static final RaftOptions SMALL_LOG_OPTIONS = new RaftOptions(1500, 400);
 
   record Envelope(TestMember sender, TestMember receiver, RaftMessage message) {
     void deliverMessage() {

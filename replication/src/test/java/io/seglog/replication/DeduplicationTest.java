@@ -10,7 +10,6 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
 import java.util.ArrayList;
@@ -149,21 +148,6 @@ final class DeduplicationTest extends ActiveSegmentFixture {
     cluster.runForMillis(20_000);
     assertThat(appendToCurrentLeader(1).getValue()).isEqualTo(21);
     assertThat(appendToCurrentLeader(2).getValue()).isEqualTo(22);
-  }
-
-  /** The members of this fixture announce no peer protocol version, as those of release 0.1. */
-  @Test
-  void keepsSealsSmallWhileBrokersAreNotUpgraded() {
-    var results = new ArrayList<Result<Long>>();
-    for (int i = 0; i < ProducerTable.SOFT_PRODUCER_LIMIT; i++) {
-      leader.submitAppend(rangeId, createBatch(100 + i, 0, 1), results::add);
-    }
-    cluster.runUntil(() -> results.size() == ProducerTable.SOFT_PRODUCER_LIMIT);
-
-    assertThat(results)
-        .filteredOn(Result::isFailure)
-        .singleElement()
-        .matches(result -> result.getFailure().getMessage().contains("producerCount=16384"));
   }
 
   @Test

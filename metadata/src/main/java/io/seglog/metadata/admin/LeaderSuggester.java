@@ -120,8 +120,7 @@ public final class LeaderSuggester {
     Member sequencer =
         Collections.max(
             listCandidates(),
-            Comparator.comparing(Member::isUpgraded)
-                .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())));
+            Comparator.comparingLong(member -> Hashes.mixBits(member.getBrokerId())));
     rpc.call(
         Endpoint.ofControlLoop(sequencer.info()),
         RunSequencer.METHOD,

@@ -73,7 +73,7 @@ final class ReplicaTable implements RaftStore.Owner {
         new HostingContext(
             environment,
             ShardPlacement.toMemberId(membership.getLocalMember().identity()),
-            new RaftOptions(factory.getMaxCommandVersion(), minCompactionBytes, MAX_APPEND_BYTES),
+            new RaftOptions(minCompactionBytes, MAX_APPEND_BYTES),
             new RaftStore(
                 environment,
                 host.createWorker("raft-journal"),

@@ -22,9 +22,6 @@ public interface ShardGroup<R> {
   /** Returns whether this member leads the group and has applied an entry of its own term. */
   boolean isLeader();
 
-  /** Returns, on the leader, the highest command version that every member is known to support. */
-  int getCommonCommandVersion();
-
   /**
    * Replicates {@code command}, and reports its result before the next command is applied. Fails
    * with {@code NOT_LEADER} or {@code OVERLOADED} if the command was not appended, and with {@code

@@ -102,12 +102,6 @@ final class ShardReplica<R> implements ShardGroup<R> {
   }
 
   @Override
-  public int getCommonCommandVersion() {
-    Leader leader = findLeader();
-    return leader == null ? Leader.FIRST_COMMAND_VERSION : leader.getCommonCommandVersion();
-  }
-
-  @Override
   public void proposeCommand(ByteString command, Consumer<Result<R>> callback) {
     Leader leader = findLeader();
     if (command.size() > MAX_COMMAND_BYTES) {

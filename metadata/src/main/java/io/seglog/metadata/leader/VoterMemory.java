@@ -18,14 +18,10 @@ record VoterMemory(Membership membership, ShardGroup<?> group) {
     return hasLiveVoter(BrokerLoad::getAtShardStateLimit);
   }
 
-  /** Earlier releases announce a change too late. */
   private boolean hasLiveVoter(Predicate<BrokerLoad> filter) {
     for (int brokerId : group.getShardInfo().getVoterIdsList()) {
       Member member = membership.findMember(brokerId);
-      if (member != null
-          && !member.isDead()
-          && member.hasCurrentProtocol()
-          && filter.test(member.load())) {
+      if (member != null && !member.isDead() && filter.test(member.load())) {
         return true;
       }
     }

@@ -206,7 +206,7 @@ public final class TopicConfigs {
             MIN_RETENTION_MARGIN_MILLIS, config.getRetentionMillis() / RETENTION_MARGIN_DIVISOR);
   }
 
-  /** Returns whether a leader must check keys or timestamps, which release 0.1 does not do. */
+  /** Returns whether a leader must check keys or timestamps. */
   public static boolean hasRecordRules(TopicConfig config) {
     return config.hasCompaction()
         || config.getLogAppendTime()

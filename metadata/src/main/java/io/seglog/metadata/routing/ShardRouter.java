@@ -1,6 +1,5 @@
 package io.seglog.metadata.routing;
 
-import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
@@ -90,10 +89,7 @@ public final class ShardRouter implements MetadataService {
       @Override
       public long getNoticeTerm(TopicId topicId) {
         ShardInfo shard = shardMap.findShardByHash(topicId.getNameHash());
-        Member leader = shard == null ? null : membership.findMember(shard.getLeaderId());
-        return shard != null && leader != null && leader.isUpgraded()
-            ? shard.getTerm()
-            : NO_NOTICE_TERM;
+        return shard == null ? NO_NOTICE_TERM : shard.getTerm();
       }
 
       @Override

@@ -65,7 +65,7 @@ class TopicAdminTest {
     assertFailure(sendAsClient(cluster.generateCreate("t", 0)), ErrorCode.INVALID_REQUEST);
     assertFailure(sendAsClient(cluster.generateCreate("t", 10_001)), ErrorCode.INVALID_REQUEST);
     assertFailure(
-        sendAsClient(cluster.generateCreate("t", 1, "cleanup.policy=compact")),
+        sendAsClient(cluster.generateCreate("t", 1, "cleanup.policy=unknown")),
         ErrorCode.INVALID_CONFIG);
     assertFailure(sendAsClient(buildCreate("t", wrongId, 1, 0)), ErrorCode.INVALID_REQUEST);
     assertFailure(

@@ -168,16 +168,6 @@ class ShardFailoverTest {
     cluster.commitCommands(0, 1);
   }
 
-  @Test
-  void reportsLowestCommandVersionOfAllMembers() {
-    var cluster = HostingCluster.createInitialized(1, 3, 3);
-
-    for (int shardId = 0; shardId < 3; shardId++) {
-      assertThat(cluster.awaitLeader(shardId).getGroup(shardId).getCommonCommandVersion())
-          .isEqualTo(cluster.brokers.getFirst().getMaxCommandVersion());
-    }
-  }
-
   /** Returns the time until each shard has a leader again, and checks that no election failed. */
   private static Duration measureFailover(long seed, Consumer<SimulatedMachine> fault) {
     var cluster = HostingCluster.createInitialized(seed, 6, SHARD_COUNT);

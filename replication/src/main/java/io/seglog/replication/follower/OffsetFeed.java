@@ -2,7 +2,6 @@ package io.seglog.replication.follower;
 
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.PeerRequests;
 import io.seglog.runtime.rpc.RpcChannel;
 import java.util.ArrayDeque;
@@ -13,9 +12,7 @@ final class OffsetFeed {
   private enum State {
     NOT_REQUESTED,
     REQUESTED,
-    PUBLISHING,
-    /** The leader runs a release without commit notices. */
-    UNSUPPORTED
+    PUBLISHING
   }
 
   private final RpcChannel channel;
@@ -34,7 +31,7 @@ final class OffsetFeed {
    * Runs {@code callback}, possibly inline, once the offsets are current or the attempt has ended.
    */
   void awaitPublishing(Runnable callback) {
-    if (state == State.PUBLISHING || state == State.UNSUPPORTED) {
+    if (state == State.PUBLISHING) {
       callback.run();
       return;
     }
@@ -63,7 +60,7 @@ final class OffsetFeed {
   /** Success is not enough, because the response can overtake the frame with the offsets. */
   private void handleResponse(Result<Empty> result) {
     if (result.isFailure() && state == State.REQUESTED) {
-      state = result.hasErrorCode(ErrorCode.UNSUPPORTED) ? State.UNSUPPORTED : State.NOT_REQUESTED;
+      state = State.NOT_REQUESTED;
       runCallbacks();
     }
   }

@@ -23,10 +23,7 @@ public final class ProducerTable {
   /** Limit on the producers of one range. The largest snapshot of so many fits in a seal. */
   public static final int MAX_PRODUCER_COUNT = 150_000;
 
-  /**
-   * From this count on, a range keeps idle producers only for the minimum retention. It is also the
-   * limit while the cluster has brokers of release 0.1, whose seals are at most 3 MiB.
-   */
+  /** From this count on, a range keeps idle producers only for the minimum retention. */
   public static final int SOFT_PRODUCER_LIMIT = 16_384;
 
   /** Only a table that replays batches without the leader's evictions grows to this count. */

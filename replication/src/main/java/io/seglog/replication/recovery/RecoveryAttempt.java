@@ -313,7 +313,7 @@ final class RecoveryAttempt {
     int previousIndex =
         replicas.stream().map(BrokerIdentity::getBrokerId).toList().indexOf(broker.getBrokerId());
     boolean hasVacancy = replicas.size() < ReplicaSet.FULL_SIZE;
-    if (hasVacancy ? previousIndex >= 0 : !context.loop().membership().areAllMembersUpgraded()) {
+    if (hasVacancy && previousIndex >= 0) {
       return -1;
     }
     seal.setAddedReplica(broker.toBuilder().clearIncarnation());

@@ -122,7 +122,6 @@ final class Salvage {
                 copyNextChunk();
               }
             } else if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
-              // Releases before 0.3 do not say where the damage ends.
               readAnySource(
                   index + 1,
                   offset,

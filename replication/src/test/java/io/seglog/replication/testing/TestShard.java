@@ -51,7 +51,6 @@ public final class TestShard {
   private ErrorCode sealRefusalCode = ErrorCode.INVALID_REQUEST;
   private Duration extraLatency = Duration.ZERO;
   private int refusedSealCount;
-  private int commandVersion = ShardState.COMMAND_VERSION;
 
   TestShard(Simulator simulator) {
     this.simulator = simulator;
@@ -65,11 +64,6 @@ public final class TestShard {
   public void limitProducerState(int maxBytes, ErrorCode code) {
     maxProducerStateBytes = maxBytes;
     sealRefusalCode = code;
-  }
-
-  /** Sets the version of later commands, which is the lowest that a shard's members support. */
-  public void setCommandVersion(int version) {
-    commandVersion = version;
   }
 
   public int getRefusedSealCount() {
@@ -212,7 +206,7 @@ public final class TestShard {
   private Result<OperationResult> applyCommand(Command.Builder command) {
     var batch =
         CommandBatch.newBuilder()
-            .setVersion(commandVersion)
+            .setVersion(ShardState.COMMAND_VERSION)
             .setTimeMillis(1)
             .setMaxRangeCount(Integer.MAX_VALUE)
             .addCommands(command);

@@ -104,9 +104,7 @@ final class FragmentReporter {
 
   private void reportFragments() {
     List<Member> candidates =
-        membership.listMembers().stream()
-            .filter(member -> member.isUpgraded() && member.acceptsSegments())
-            .toList();
+        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
     if (candidates.isEmpty()) {
       return;
     }

@@ -66,16 +66,13 @@ public final class ClusterHealthService {
         audits -> inspectShards(shards, new HealthReport(control.membership(), audits), callback));
   }
 
-  /**
-   * Asks only the brokers whose complete audit gossip has not reported. Older releases tell none.
-   */
+  /** Asks only the brokers whose complete audit gossip has not reported. */
   private void collectAudits(Consumer<Map<Integer, Set<Integer>>> callback) {
     Map<Integer, Set<Integer>> shardIdsByBroker = new TreeMap<>();
     FanOut.<Member, Boolean>collectValues(
         control.membership().listMembers().stream()
             .filter(member ->
-                member.hasCurrentProtocol()
-                    && !member.load().getReplicasAudited()
+                !member.load().getReplicasAudited()
                     && !member.isDead()
                     && !control.membership().isLost(member.identity()))
             .toList(),

@@ -85,7 +85,8 @@ public final class DiskReplacement {
       advance(/* safe= */ false);
       return;
     }
-    List<Member> assessors = listAssessors(members);
+    List<Member> liveMembers = members.stream().filter(member -> !member.isDead()).toList();
+    List<Member> assessors = liveMembers.isEmpty() ? members : liveMembers;
     Member assessor = assessors.get(control.environment().random().nextInt(assessors.size()));
     control
         .rpc()
@@ -94,28 +95,7 @@ public final class DiskReplacement {
             StorageLossAssessor.ASSESS_STORAGE_LOSS,
             predecessor,
             ASSESSMENT_TIMEOUT_NANOS,
-            result ->
-                advance(
-                    (result.isFailure() || isConclusive(result.getValue(), assessor, members))
-                        && recordAssessment(result)));
-  }
-
-  /** Prefers the current release: earlier ones ignore the segments of a shard without a quorum. */
-  static List<Member> listAssessors(List<Member> members) {
-    List<Member> currentMembers =
-        members.stream().filter(member -> member.hasCurrentProtocol() && !member.isDead()).toList();
-    return currentMembers.isEmpty() ? members : currentMembers;
-  }
-
-  /**
-   * An earlier release substitutes for the current one only if it also sees that brokers are down.
-   * It then reports every shard without a quorum as a blocker.
-   */
-  static boolean isConclusive(
-      StorageLossAssessment assessment, Member assessor, List<Member> members) {
-    return assessor.hasCurrentProtocol()
-        || assessment.getOtherBrokersDown()
-        || members.stream().noneMatch(Member::hasCurrentProtocol);
+            result -> advance(recordAssessment(result)));
   }
 
   /** Returns whether the predecessor may be excluded now. */

@@ -206,7 +206,7 @@ final class HealthReport {
         "brokers that refuse new producers at a limit on producer state: ",
         "reuse producers, add ranges to their topic, or raise the heap size; their error names the"
             + " limit");
-    if (unavailableShardIds.isEmpty() && !hasUnknownMembers && membership.areAllMembersUpgraded()) {
+    if (unavailableShardIds.isEmpty() && !hasUnknownMembers) {
       health.addAllStorageIds(storageIds);
     }
     return health

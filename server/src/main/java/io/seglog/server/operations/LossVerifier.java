@@ -159,7 +159,7 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
         && !isDiskDown(load);
   }
 
-  /** A failed Raft journal, and any failure in an earlier release, only refuse segments. */
+  /** A failed Raft journal only refuses segments. */
   private static boolean isDiskDown(BrokerLoad load) {
     return load.getStorageDown()
         || (Member.refusesSegmentsForStorage(load)

@@ -137,13 +137,6 @@ record StorageLossAssessor(
       List<Integer> shardIds,
       List<Integer> voterIds,
       Consumer<String> callback) {
-    if (voterIds.stream()
-        .map(membership::findMember)
-        .anyMatch(member -> member != null && !member.hasCurrentProtocol())) {
-      callback.accept(
-          "a shard has no quorum, and a voter of an earlier release cannot inspect its log");
-      return;
-    }
     var request =
         InspectShardLogsRequest.newBuilder()
             .setStorageId(storage.getStorageId())

@@ -203,7 +203,7 @@ final class QuotaMonitor {
 
   private boolean isFirstLiveBroker() {
     return membership.listMembers().stream()
-        .filter(member -> member.liveness() == Liveness.ALIVE && member.isUpgraded())
+        .filter(member -> member.liveness() == Liveness.ALIVE)
         .limit(1)
         .anyMatch(member -> member.getBrokerId() == getBrokerId());
   }

@@ -64,7 +64,7 @@ final class UsageCollector {
       if (member.isDead()) {
         continue;
       }
-      if (member.isUpgraded() && !skippedIds.contains(brokerId)) {
+      if (!skippedIds.contains(brokerId)) {
         sourcesById.put(brokerId, UsageSource.newBuilder().setBrokerId(brokerId));
       } else {
         missing.addMissingBrokerIds(brokerId);

@@ -171,8 +171,7 @@ final class UsageReporter {
   /** The digest is meaningful only if every source has contributed to it. */
   private boolean isInconsistent(UsageTables tables) {
     return tables.getActiveSegmentDigest() != 0
-        && tables.getMissingBrokerIdsCount() + tables.getMissingShardIdsCount() == 0
-        && membership.haveAllMembersCurrentProtocol();
+        && tables.getMissingBrokerIdsCount() + tables.getMissingShardIdsCount() == 0;
   }
 
   private static boolean hasOmissions(UsageTable table) {

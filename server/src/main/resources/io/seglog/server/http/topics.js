@@ -11,7 +11,7 @@ import {
   formatBytes,
   formatCount,
 } from "./dom.js";
-import { fetchJson, getSelection, listPagePositions, matchesSearch, renderPage } from "./panels.js";
+import { fetchJson, getSelection, listPagePositions, renderPage } from "./panels.js";
 
 const MAX_RANGE_LINK_COUNT = 200;
 
@@ -28,8 +28,7 @@ export async function loadTopics() {
   const after = listPagePositions("topicPage").at(-1) ?? "";
   const { items, hasMore, unavailableShardIds } = await fetchJson("topics", { search, after });
   const names = /** @type {Message[]} */ (items).map(({ name }) => name);
-  // A shard whose leader runs release 0.1 ignores the search.
-  const links = names.filter((name) => matchesSearch(name, search)).map(createTopicLink);
+  const links = names.map(createTopicLink);
   return [
     ...renderPage(links, "topicPage", hasMore ? names.at(-1) : undefined),
     unavailableShardIds.length ? createError(`Shards ${unavailableShardIds.join(", ")} did not answer.`) : "",
