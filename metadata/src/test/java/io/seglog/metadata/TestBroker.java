@@ -122,11 +122,12 @@ public final class TestBroker {
     admin = new TopicAdmin(control, router, membership, shardMap);
     MetadataHandler.register(
         control,
-        channel -> {
+        admin,
+        (callAdmin, channel) -> {
           if (clientGuard != null) {
             channel.setGuard(clientGuard);
           }
-          return admin;
+          return callAdmin;
         },
         membership);
     registerDataMethods(data);

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.InitializeClusterRequest;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.PingRequest;
 import io.seglog.protocol.message.PingResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
@@ -17,6 +18,10 @@ public final class ClientMethods {
   /** Answered at once by every loop. */
   public static final RpcMethod<Empty, PingResponse> PING =
       new RpcMethod<>(MessageType.PING, Empty.parser(), PingResponse.parser());
+
+  /** A {@link #PING} that asks which of the receiver's calls are still pending. */
+  public static final RpcMethod<PingRequest, PingResponse> CONFIRM_CALLS =
+      new RpcMethod<>(MessageType.PING, PingRequest.parser(), PingResponse.parser());
 
   /** The median of the wall clocks of three brokers. Served by any control loop since 0.3. */
   public static final RpcMethod<Empty, PingResponse> READ_CLUSTER_TIME =

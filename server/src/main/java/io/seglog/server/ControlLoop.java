@@ -55,8 +55,7 @@ public record ControlLoop(
             shardServer);
     var router = new ShardRouter(rpc, membership, membership.getShardMap(), settings);
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
-    MetadataHandler.register(
-        rpc, channel -> ClientGuard.restrictAdmin(topicAdmin, channel), membership);
+    MetadataHandler.register(rpc, topicAdmin, ClientGuard::restrictAdmin, membership);
     var groups =
         new GroupService(
             rpc,

@@ -115,23 +115,16 @@ public class BrokerLink {
       long timeoutNanos,
       BiConsumer<Result<R>, ByteBuf> callback) {
     pendingCallCount++;
-    RpcChannel callChannel = getChannel();
-    callChannel.call(
-        method,
-        request,
-        Unpooled.EMPTY_BUFFER,
-        timeoutNanos,
-        (result, attachment) -> {
-          pendingCallCount--;
-          if ((method.type() == MessageType.MANAGE_BROKER
-                  || method.type() == MessageType.SEAL_UNCLEANLY)
-              && result.hasErrorCode(ErrorCode.TIMEOUT)
-              && callChannel.equals(channel)) {
-            // The broker would take a reply to its ping as a confirmation of the request.
-            disconnect();
-          }
-          callback.accept(result, attachment);
-        });
+    getChannel()
+        .call(
+            method,
+            request,
+            Unpooled.EMPTY_BUFFER,
+            timeoutNanos,
+            (result, attachment) -> {
+              pendingCallCount--;
+              callback.accept(result, attachment);
+            });
   }
 
   /** Closes the connection, if any. The next use opens another. */

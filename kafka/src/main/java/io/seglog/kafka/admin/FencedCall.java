@@ -166,10 +166,7 @@ final class FencedCall {
       int attemptCount,
       long timeoutNanos,
       Consumer<Result<OperationResult>> callback) {
-    if (origin.hasErrorCode(ErrorCode.UNSUPPORTED)) {
-      // The shard's leader runs an earlier release.
-      metadata.submitOperation(operation, timeoutNanos, callback);
-    } else if (origin.isFailure() || attemptCount == 0) {
+    if (origin.isFailure() || attemptCount == 0) {
       if (isLate && session.isRetryingClient() && isRepeatable()) {
         call.getConnection().close();
       }

@@ -2,10 +2,8 @@ package io.seglog.metadata.admin;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
-import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.protocol.ClientMethods;
-import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.Operation;
@@ -15,12 +13,11 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.runtime.rpc.RpcNode;
-import io.seglog.runtime.rpc.SenderCheck;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /** Serves {@link ClientMethods#METADATA}, and adds the addresses of the brokers in each result. */
 public final class MetadataHandler {
@@ -29,9 +26,12 @@ public final class MetadataHandler {
 
   private MetadataHandler() {}
 
-  /** {@code getAdmin} returns the instance with the permissions of a channel's peer. */
+  /** {@code restrictAdmin} applies the permissions of a channel's peer. */
   public static void register(
-      RpcNode rpc, Function<RpcChannel, TopicAdmin> getAdmin, Membership membership) {
+      RpcNode rpc,
+      TopicAdmin admin,
+      BiFunction<TopicAdmin, RpcChannel, TopicAdmin> restrictAdmin,
+      Membership membership) {
     var sequencer = new RunSequencer(membership, rpc.getEnvironment().clock());
     rpc.registerMethod(
         RunSequencer.METHOD, call -> call.sendResponse(sequencer.handleRequest(call.getRequest())));
@@ -41,7 +41,12 @@ public final class MetadataHandler {
     var pacer = new ResponsePacer(rpc.getEnvironment());
     rpc.registerMethod(
         ClientMethods.METADATA,
-        call -> handleCall(call, getAdmin.apply(call.getChannel()), membership, pacer));
+        call -> {
+          TopicAdmin confirmingAdmin =
+              admin.wrapMetadata((metadata, _) -> new ConfirmingService(metadata, call));
+          handleCall(
+              call, restrictAdmin.apply(confirmingAdmin, call.getChannel()), membership, pacer);
+        });
   }
 
   private static void handleCall(
@@ -49,13 +54,9 @@ public final class MetadataHandler {
       TopicAdmin admin,
       Membership membership,
       ResponsePacer pacer) {
-    TopicAdmin checkedAdmin =
-        call.getRequest().hasTrimRange()
-            ? admin.wrapMetadata((metadata, _) -> confirmTrims(metadata, call.getChannel()))
-            : admin;
     Consumer<Operation> executor =
         operation ->
-            checkedAdmin.executeOperation(
+            admin.executeOperation(
                 operation.hasOrigin() ? operation.toBuilder().clearOrigin().build() : operation,
                 TIMEOUT_NANOS,
                 result -> {
@@ -71,9 +72,7 @@ public final class MetadataHandler {
                   }
                 });
     if (call.getRequest().hasCreateTopic()) {
-      // While a broker of an earlier release runs, all attempts must keep the requested id.
-      boolean derivesId =
-          call.getChannel().getGuard() != null && membership.haveAllMembersCurrentProtocol();
+      boolean derivesId = call.getChannel().getGuard() != null;
       CreateTopic request = call.getRequest().getCreateTopic();
       call.getChannel()
           .getState(
@@ -85,22 +84,6 @@ public final class MetadataHandler {
     } else {
       executor.accept(call.getRequest());
     }
-  }
-
-  /**
-   * Returns a service that submits a trim, whose offset is then final, only if its sender waits.
-   */
-  private static MetadataService confirmTrims(MetadataService metadata, RpcChannel channel) {
-    return (operation, timeoutNanos, callback) -> {
-      if (operation.hasTrimRange()) {
-        SenderCheck.confirmSender(
-            channel,
-            Result.forwardFailure(
-                callback, _ -> metadata.submitOperation(operation, timeoutNanos, callback)));
-      } else {
-        metadata.submitOperation(operation, timeoutNanos, callback);
-      }
-    };
   }
 
   /** Access is granted by name and exercised by id, so a principal must not choose an id. */

@@ -3,6 +3,7 @@ package io.seglog.metadata.leader;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.message.ChangeConfirmation;
 import io.seglog.protocol.message.ChangeOrigin;
 import io.seglog.protocol.message.ChangeTimes;
 import io.seglog.protocol.message.ErrorCode;
@@ -14,15 +15,22 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a topic change without a request id if it may be a late copy that would undo another
- * change. Each replica notes the changes on its own monotonic clock, so no wall clock is involved
- * and nothing is replicated. It counts every change before its creation as made at that moment.
+ * Refuses a topic change that may be late: a native one by its confirmation, and a Kafka one, whose
+ * client confirms nothing, if it may be a copy that would undo another change. Each replica notes
+ * the changes on its own monotonic clock, so no wall clock is involved and nothing is replicated.
+ * It counts every change before its creation as made at that moment.
  */
 final class ChangeFence {
   private static final Failure REFUSAL =
       Failures.create(
           ErrorCode.STALE_EPOCH,
           "the topic or its shard's leader has changed since the request may have been sent");
+
+  private static final Failure UNCONFIRMED =
+      Failures.create(
+          ErrorCode.STALE_EPOCH,
+          "the request's confirmation has expired, or a later change of the topic has overtaken"
+              + " it");
 
   /**
    * A change this soon after the connection's time counts only if the request is known to have been
@@ -51,6 +59,9 @@ final class ChangeFence {
   /** The replaced uses of {@code requests} that a conflicting change had followed. */
   private final ChangeLog supersededRequests = new ChangeLog();
 
+  /** For each topic name, the latest time at which the caller of an admitted change waited. */
+  private final ChangeLog awaitedChanges = new ChangeLog();
+
   ChangeFence(ShardContext context) {
     clock = context.rpc().getEnvironment().clock();
     startNanos = clock.getNanoTime();
@@ -62,6 +73,7 @@ final class ChangeFence {
   /** Only earlier leaders have seen the requests that changed nothing. */
   void startLeading() {
     requests.raiseHorizon(getNowNanos());
+    awaitedChanges.raiseHorizon(getNowNanos());
   }
 
   /** Also records the request, because one that then changes nothing can still have a copy. */
@@ -72,20 +84,24 @@ final class ChangeFence {
             .setClockId(clockId + nowNanos)
             .setNowNanos(nowNanos)
             .setEpochMillis(epochMillis);
-    times.setConflictNanos(computeConflictNanos(origin, ChangeLog.NEVER));
-    recordRequest(origin, nowNanos);
+    if (origin.getSessionId() != 0) {
+      times.setConflictNanos(computeConflictNanos(origin, ChangeLog.NEVER));
+      recordRequest(origin, nowNanos);
+    }
     return times.build();
   }
 
   /** Returns why the leader must not propose {@code operation}, or null if it may. */
   @Nullable Failure checkOperation(Operation operation) {
+    if (operation.hasConfirmation()) {
+      return isLate(operation) ? UNCONFIRMED : null;
+    }
     if (!operation.hasOrigin()) {
       return null;
     }
     ChangeOrigin origin = operation.getOrigin();
     long checkedNanos = origin.getClockId() - clockId;
-    if (checkedNanos < 0 || checkedNanos > getNowNanos()) {
-      // Another replica made the check.
+    if (!isLocalReading(origin.getClockId())) {
       return REFUSAL;
     }
     long expiryNanos = checkedNanos + CHECK_VALIDITY_NANOS;
@@ -98,6 +114,19 @@ final class ChangeFence {
     }
     boolean isLate = computeConflictNanos(origin, expiryNanos) >= origin.getNotBeforeNanos();
     return isLate ? REFUSAL : null;
+  }
+
+  /** Records an operation that the leader proposes. */
+  void recordProposal(Operation operation) {
+    recordOperation(operation, /* hasSucceeded= */ false);
+    if (operation.hasDeleteTopic() || operation.hasAlterTopic()) {
+      awaitedChanges.recordUse(
+          Operations.getNameHash(operation),
+          /* sessionId= */ 0,
+          operation.hasConfirmation()
+              ? operation.getConfirmation().getAwaitedNanos()
+              : getNowNanos());
+    }
   }
 
   /**
@@ -123,6 +152,25 @@ final class ChangeFence {
       log.recordUse(
           Operations.getNameHash(operation), operation.getOrigin().getSessionId(), nowNanos);
     }
+  }
+
+  /**
+   * A change that started after this one's call had returned has a later {@code awaited_nanos}. A
+   * trim has a fixed offset and topic id, so its order among other changes has no effect.
+   */
+  private boolean isLate(Operation operation) {
+    ChangeConfirmation confirmation = operation.getConfirmation();
+    return !isLocalReading(confirmation.getClockId())
+        || getNowNanos() >= confirmation.getDeadlineNanos()
+        || (!operation.hasTrimRange()
+            && awaitedChanges.getLatestUseNanos(Operations.getNameHash(operation))
+                > confirmation.getAwaitedNanos());
+  }
+
+  /** Returns false if another replica made the check that returned {@code checkId}. */
+  private boolean isLocalReading(long checkId) {
+    long checkedNanos = checkId - clockId;
+    return checkedNanos >= 0 && checkedNanos <= getNowNanos();
   }
 
   private void recordRequest(ChangeOrigin origin, long nowNanos) {

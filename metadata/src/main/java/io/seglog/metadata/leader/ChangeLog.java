@@ -46,6 +46,11 @@ final class ChangeLog {
     horizon = new Entry(0, nowNanos, nowNanos);
   }
 
+  /** Returns a time that no use of {@code key} follows. */
+  long getLatestUseNanos(long key) {
+    return Math.max(getUses(key).nanos(), horizon.nanos());
+  }
+
   Entry getUses(long key) {
     return entriesByKey.getOrDefault(key, Entry.NONE);
   }

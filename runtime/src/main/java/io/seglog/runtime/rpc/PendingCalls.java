@@ -17,7 +17,10 @@ import java.util.function.IntFunction;
 /** The unanswered calls that one channel has sent. An answer to a timed-out call is ignored. */
 final class PendingCalls {
   private record Call<R extends MessageLite>(
-      RpcMethod<?, R> method, BiConsumer<Result<R>, ByteBuf> callback, Cancellable timer) {}
+      RpcMethod<?, R> method,
+      BiConsumer<Result<R>, ByteBuf> callback,
+      long deadlineNanos,
+      Cancellable timer) {}
 
   private final Map<Integer, Call<?>> callsById = new LinkedHashMap<>();
   private int lastCallId = Frames.NO_CALL_ID;
@@ -26,10 +29,18 @@ final class PendingCalls {
   <R extends MessageLite> int addCall(
       RpcMethod<?, R> method,
       BiConsumer<Result<R>, ByteBuf> callback,
+      long deadlineNanos,
       IntFunction<Cancellable> timerFactory) {
     lastCallId = lastCallId == Integer.MAX_VALUE ? 1 : lastCallId + 1;
-    callsById.put(lastCallId, new Call<>(method, callback, timerFactory.apply(lastCallId)));
+    callsById.put(
+        lastCallId, new Call<>(method, callback, deadlineNanos, timerFactory.apply(lastCallId)));
     return lastCallId;
+  }
+
+  /** Returns the time until a call times out, or 0 if it has ended. */
+  long getRemainingNanos(int callId, long nowNanos) {
+    Call<?> call = callsById.get(callId);
+    return call == null ? 0 : Math.max(0, call.deadlineNanos() - nowNanos);
   }
 
   boolean isEmpty() {

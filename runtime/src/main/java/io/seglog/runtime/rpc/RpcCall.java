@@ -9,6 +9,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.limits.MemoryBudget;
+import java.util.function.Consumer;
 
 /** A received request. The handler must answer it exactly once, now or later, on the same loop. */
 public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
@@ -17,6 +18,7 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
   private final Q request;
   private final ByteBuf attachment;
   private final MemoryBudget.Reservation reservation;
+  private final SenderCheck.Arrival arrival;
   private boolean answered;
 
   RpcCall(
@@ -24,7 +26,9 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
       Frames.Header header,
       Q request,
       ByteBuf attachment,
-      MemoryBudget.Reservation reservation) {
+      MemoryBudget.Reservation reservation,
+      SenderCheck.Arrival arrival) {
+    this.arrival = arrival;
     this.reservation = reservation;
     this.channel = channel;
     this.header = header;
@@ -43,6 +47,23 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
   /** Returns the bytes after the request, which are valid only until the handler returns. */
   public ByteBuf getAttachment() {
     return attachment;
+  }
+
+  /**
+   * Succeeds if the sender still waits for the answer, and otherwise fails retryably. Whatever the
+   * handler has read before, such as a version or an offset, precedes the sender's next call.
+   */
+  public void confirmSender(Consumer<Result<SenderCheck.Confirmation>> callback) {
+    channel.getSenderCheck().confirmCall(this, callback);
+  }
+
+  /**
+   * Runs {@code action} once the {@linkplain #confirmSender sender is confirmed}, or fails the
+   * call.
+   */
+  public void runIfAwaited(Runnable action) {
+    confirmSender(
+        Result.<SenderCheck.Confirmation, R>forwardFailure(this::sendResult, _ -> action.run()));
   }
 
   public void sendResponse(R response) {
@@ -83,6 +104,14 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
     } else {
       sendFailure(result.getFailure());
     }
+  }
+
+  int getCallId() {
+    return header.callId();
+  }
+
+  SenderCheck.Arrival getArrival() {
+    return arrival;
   }
 
   private void sendAnswer(int kind, MessageLite message, ByteBuf answerAttachment) {

@@ -11,7 +11,6 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Hello;
-import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
@@ -83,12 +82,8 @@ public final class RpcNode {
     sweepTimer =
         environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::closeIdleChannels);
     registerMethod(
-        ClientMethods.PING,
-        call ->
-            call.sendResponse(
-                PingResponse.newBuilder()
-                    .setEpochMillis(environment.clock().getEpochMillis())
-                    .build()));
+        ClientMethods.CONFIRM_CALLS,
+        call -> call.sendResponse(call.getChannel().answerPing(call.getRequest())));
     // A gauge source is never removed, so short-lived clients must not add one each.
     if (localHello.hasBroker()) {
       environment
@@ -133,11 +128,19 @@ public final class RpcNode {
           }
           try {
             Q request = Frames.readMessage(payload, method.requestParser());
-            var call = new RpcCall<Q, R>(channel, header, request, payload, reservation);
+            var call =
+                new RpcCall<Q, R>(
+                    channel,
+                    header,
+                    request,
+                    payload,
+                    reservation,
+                    channel.getSenderCheck().recordRequest(method.type()));
             if (guard == null) {
-              handler.accept(call);
+              startHandler(method.type(), call, handler);
             } else {
-              guard.admitCall(method.type(), call, () -> handler.accept(call));
+              guard.admitCall(
+                  method.type(), call, () -> startHandler(method.type(), call, handler));
             }
           } catch (RuntimeException e) {
             reservation.release();
@@ -264,6 +267,16 @@ public final class RpcNode {
 
   @Nullable BiConsumer<RpcChannel, ByteBuf> findMessageHandler(@Nullable MessageType type) {
     return messageHandlers.get(type);
+  }
+
+  private static <Q extends MessageLite, R extends MessageLite> void startHandler(
+      MessageType type, RpcCall<Q, R> call, Consumer<RpcCall<Q, R>> handler) {
+    if (call.getChannel().isFromClient()
+        && SenderCheck.isConfirmedOnArrival(type, call.getRequest())) {
+      call.runIfAwaited(() -> handler.accept(call));
+    } else {
+      handler.accept(call);
+    }
   }
 
   private static <H> void registerOnce(Map<MessageType, H> handlers, MessageType type, H handler) {

@@ -4,15 +4,15 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 
 /**
- * The broker commands of one connection. It distinguishes a new request from a late copy, and from
- * a poll for the progress of an earlier request.
+ * The broker commands of one connection. It distinguishes a new request from a poll for the
+ * progress of an earlier request.
  */
 final class CommandSession {
   /** A later repetition of a request is a new command. */
@@ -23,21 +23,20 @@ final class CommandSession {
   /** One received request. */
   final class Command {
     private final ManageBrokerRequest request;
-    private final Consumer<Result<ManageBrokerResponse>> callback;
-    private final SenderConfirmation confirmation = new SenderConfirmation(channel);
+    private final RpcCall<?, ManageBrokerResponse> call;
 
-    private Command(ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
+    private Command(ManageBrokerRequest request, RpcCall<?, ManageBrokerResponse> call) {
       this.request = request;
-      this.callback = callback;
+      this.call = call;
     }
 
     ManageBrokerRequest getRequest() {
       return request;
     }
 
-    /** See {@link SenderConfirmation#runIfAwaited}. */
+    /** See {@link RpcCall#runIfAwaited}. */
     void runIfAwaited(Runnable action) {
-      confirmation.runIfAwaited(action, this::sendResult);
+      call.runIfAwaited(action);
     }
 
     void sendResult(Result<ManageBrokerResponse> result) {
@@ -51,7 +50,7 @@ final class CommandSession {
       } else if (result.isSuccess() || !Failures.isRetryable(result.getFailure())) {
         pollsByBrokerId.remove(request.getBrokerId());
       }
-      callback.accept(result);
+      call.sendResult(result);
     }
   }
 
@@ -63,17 +62,17 @@ final class CommandSession {
   }
 
   /** Clients may poll by repeating their request unchanged, which this converts to a poll. */
-  Command createCommand(
-      ManageBrokerRequest request, Consumer<Result<ManageBrokerResponse>> callback) {
+  Command createCommand(RpcCall<ManageBrokerRequest, ManageBrokerResponse> call) {
+    ManageBrokerRequest request = call.getRequest();
     Poll poll = pollsByBrokerId.get(request.getBrokerId());
     if (poll != null
         && !request.getPoll()
         && channel.getPeerBroker() == null
         && poll.request().getAction() == request.getAction()
         && getNanoTime() - poll.responseNanos() < MAX_POLL_INTERVAL_NANOS) {
-      return new Command(poll.request(), callback);
+      return new Command(poll.request(), call);
     }
-    return new Command(request, callback);
+    return new Command(request, call);
   }
 
   private long getNanoTime() {

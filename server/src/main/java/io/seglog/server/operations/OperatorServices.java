@@ -39,12 +39,8 @@ public final class OperatorServices {
             manager.manageBroker(
                 call.getChannel()
                     .getState(CommandSession.class, CommandSession::new)
-                    .createCommand(call.getRequest(), call::sendResult)));
-    rpc.registerMethod(
-        OperatorMethods.SEAL_UNCLEANLY,
-        call ->
-            salvager.salvageRange(
-                call.getRequest(), new SenderConfirmation(call.getChannel()), call::sendResult));
+                    .createCommand(call)));
+    rpc.registerMethod(OperatorMethods.SEAL_UNCLEANLY, salvager::salvageRange);
     rpc.registerMethod(
         BrokerStatusService.SET_BROKER_STATE,
         call -> statusService.setState(call.getRequest(), call::sendResult));

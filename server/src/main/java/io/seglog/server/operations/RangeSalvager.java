@@ -12,6 +12,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.ArrayDeque;
@@ -26,8 +27,9 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
       new RpcMethod<>(MessageType.SALVAGE_SEALED_SEGMENT, SegmentKey.parser(), Empty.parser());
 
   /** Seals the active segment first, so that appends do not wait for the sealed ones. */
-  void salvageRange(
-      RangeKey range, SenderConfirmation confirmation, Consumer<Result<Empty>> callback) {
+  void salvageRange(RpcCall<RangeKey, Empty> call) {
+    RangeKey range = call.getRequest();
+    Consumer<Result<Empty>> callback = call::sendResult;
     var lostSegments = new ArrayDeque<SegmentInfo>();
     var uncleanSegments = new ArrayList<SegmentInfo>();
     Consumer<Result<Empty>> onSealResult =
@@ -35,8 +37,7 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
           // INVALID_REQUEST says that the active segment needs no unclean seal.
           if (!lostSegments.isEmpty()
               && (result.isSuccess() || result.hasErrorCode(ErrorCode.INVALID_REQUEST))) {
-            confirmation.runIfAwaited(
-                () -> salvageNextSegment(range, lostSegments, callback), callback);
+            call.runIfAwaited(() -> salvageNextSegment(range, lostSegments, callback));
           } else if (!uncleanSegments.isEmpty() && result.hasErrorCode(ErrorCode.INVALID_REQUEST)) {
             // A retry can arrive after the salvage that an earlier request started.
             callback.accept(Result.DONE);
@@ -54,7 +55,7 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
             uncleanSegments.add(segment);
           }
         },
-        Result.forwardFailure(callback, _ -> sealer.sealRange(range, confirmation, onSealResult)));
+        Result.forwardFailure(callback, _ -> sealer.sealRange(call, onSealResult)));
   }
 
   void salvageLocalReplica(SegmentKey key, Consumer<Result<Empty>> callback) {

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.List;
@@ -25,8 +26,8 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
   static final RpcMethod<SegmentKey, Empty> SEAL_LOCAL_REPLICA =
       new RpcMethod<>(MessageType.SEAL_LOCAL_REPLICA, SegmentKey.parser(), Empty.parser());
 
-  void sealRange(
-      RangeKey range, SenderConfirmation confirmation, Consumer<Result<Empty>> callback) {
+  void sealRange(RpcCall<RangeKey, Empty> call, Consumer<Result<Empty>> callback) {
+    RangeKey range = call.getRequest();
     Operation operation =
         Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(range)).build();
     readShard(
@@ -34,8 +35,7 @@ record UncleanSealer(Broker broker, BrokerCaller caller) {
         Result.forwardFailure(
             callback,
             result ->
-                confirmation.runIfAwaited(
-                    () -> sealActiveSegment(range, result.getRange(), callback), callback)));
+                call.runIfAwaited(() -> sealActiveSegment(range, result.getRange(), callback))));
   }
 
   void sealLocalReplica(SegmentKey key, Consumer<Result<Empty>> callback) {

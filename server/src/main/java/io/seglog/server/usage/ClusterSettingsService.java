@@ -11,12 +11,10 @@ import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.CollectUsageRequest;
 import io.seglog.protocol.message.ConfigEntry;
-import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Units;
-import io.seglog.runtime.rpc.RpcChannel;
-import io.seglog.runtime.rpc.SenderCheck;
+import io.seglog.runtime.rpc.RpcCall;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,20 +37,18 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
 
   /**
    * Succeeds once the change is on two disks, and every broker that answers has it. The versions
-   * are assigned before {@code sender} is confirmed, so its next change has higher ones.
+   * are assigned before the sender is confirmed, so its next change has higher ones.
    */
-  void changeSettings(
-      ClusterSettingList request,
-      RpcChannel sender,
-      Consumer<Result<ClusterSettingList>> callback) {
+  void changeSettings(RpcCall<ClusterSettingList, ClusterSettingList> call) {
     Result<List<ClusterSetting>> changes =
-        checkBrokers().flatMap(_ -> prepareChanges(request.getSettingsList()));
+        collector.isReady()
+            ? prepareChanges(call.getRequest().getSettingsList())
+            : Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE);
     if (changes.isFailure()) {
-      callback.accept(Result.ofFailure(changes.getFailure()));
+      call.sendFailure(changes.getFailure());
       return;
     }
-    SenderCheck.confirmSender(
-        sender, Result.forwardFailure(callback, _ -> publishChanges(changes.getValue(), callback)));
+    call.runIfAwaited(() -> publishChanges(changes.getValue(), call::sendResult));
   }
 
   private void publishChanges(
@@ -67,17 +63,6 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
             _ ->
                 collector.collectUsage(
                     broadcast, List.of(), _ -> callback.accept(Result.ofValue(listSettings())))));
-  }
-
-  private Result<Empty> checkBrokers() {
-    if (!collector.isReady()) {
-      return Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE);
-    }
-    return membership.areAllMembersUpgraded()
-        ? Result.DONE
-        : Result.ofFailure(
-            ErrorCode.UNSUPPORTED,
-            "storage quotas and topic defaults need release 0.2 on every broker");
   }
 
   private Result<List<ClusterSetting>> prepareChanges(List<ClusterSetting> requested) {

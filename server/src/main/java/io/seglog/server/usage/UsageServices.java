@@ -15,7 +15,6 @@ import io.seglog.protocol.message.UsageTables;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
-import io.seglog.runtime.rpc.SenderCheck;
 import io.seglog.security.Principal;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
@@ -81,9 +80,7 @@ public final class UsageServices {
                 collector.isReady()
                     ? Result.ofValue(settings.listSettings())
                     : Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE)));
-    rpc.registerMethod(
-        OperatorMethods.CHANGE_CLUSTER_SETTINGS,
-        call -> settings.changeSettings(call.getRequest(), call.getChannel(), call::sendResult));
+    rpc.registerMethod(OperatorMethods.CHANGE_CLUSTER_SETTINGS, settings::changeSettings);
     rpc.registerMethod(UsageCollector.COLLECT_USAGE, this::handleCollection);
     membership
         .getSettingTable()
@@ -94,8 +91,7 @@ public final class UsageServices {
   /** A check that waited in a connection throughout a partition has an outdated result. */
   private void handleCollection(RpcCall<CollectUsageRequest, UsageTables> call) {
     if (quotas.needsSenderConfirmation(call.getRequest().getQuotaCheck())) {
-      SenderCheck.confirmSender(
-          call.getChannel(), Result.forwardFailure(call::sendResult, _ -> answerCollection(call)));
+      call.runIfAwaited(() -> answerCollection(call));
     } else {
       answerCollection(call);
     }

@@ -75,17 +75,17 @@ import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEnd
  * Whole simulated brokers, by default in three data centers, and a client of topics that have one
  * range.
  */
-final class ClusterFixture {
-  static final String TOPIC = "events";
+public final class ClusterFixture {
+  public static final String TOPIC = "events";
   static final int RECORD_BYTES = 4096;
   static final int ALL_REPLICAS_COMPLETE = 0b111;
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  final Simulator simulator = new Simulator(Long.getLong("simulation.seed", 1));
-  final SimulatedCluster cluster;
-  final ClientContext client;
-  final AdminCore admin;
+  public final Simulator simulator = new Simulator(Long.getLong("simulation.seed", 1));
+  public final SimulatedCluster cluster;
+  public final ClientContext client;
+  public final AdminCore admin;
   final List<Failure> appendFailures = new ArrayList<>();
 
   private final ProducerCore producer;
@@ -125,7 +125,7 @@ final class ClusterFixture {
     awaitHealth();
   }
 
-  ClusterFixture(int brokerCount, UnaryOperator<Settings> overrides) {
+  public ClusterFixture(int brokerCount, UnaryOperator<Settings> overrides) {
     this(brokerCount, 1, overrides);
     createTopic(TOPIC);
   }
@@ -150,12 +150,12 @@ final class ClusterFixture {
     }
   }
 
-  TopicInfo createTopic(String name) {
+  public TopicInfo createTopic(String name) {
     return requireSuccess(
         callback -> admin.createTopic(name, 1, Map.of("segment.bytes", "65536"), callback));
   }
 
-  <T> T requireSuccess(Consumer<Consumer<Result<T>>> operation) {
+  public <T> T requireSuccess(Consumer<Consumer<Result<T>>> operation) {
     Result<T> result = simulator.awaitResult(operation);
     assertThat(result).matches(Result::isSuccess);
     return result.getValue();
@@ -190,7 +190,7 @@ final class ClusterFixture {
         });
   }
 
-  void appendRecords(int count) {
+  public void appendRecords(int count) {
     for (int i = 0; i < count; i++) {
       sendRecord(TOPIC);
     }
@@ -286,7 +286,7 @@ final class ClusterFixture {
     return response.topics().find(TOPIC).partitions().getFirst();
   }
 
-  ShardInfo getShard(int shardId) {
+  public ShardInfo getShard(int shardId) {
     return this.<DescribeClusterResponse>requireSuccess(admin::describeCluster).getShards(shardId);
   }
 
@@ -295,7 +295,7 @@ final class ClusterFixture {
   }
 
   /** Waits until the cluster has all copies and no problem, and any one broker is safe to stop. */
-  void awaitHealth() {
+  public void awaitHealth() {
     waitUntil(() -> cluster.getBrokers().stream().allMatch(SimulatedBroker::isReady));
     waitUntil(() -> {
       cluster.getOperator().waitUntilHealthy();
@@ -362,13 +362,13 @@ final class ClusterFixture {
     machine.killProcess();
   }
 
-  void blockLink(SimulatedBroker source, SimulatedBroker destination) {
+  public void blockLink(SimulatedBroker source, SimulatedBroker destination) {
     simulator
         .getNetwork()
         .blockLink(source.getMachine().getHostName(), destination.getMachine().getHostName());
   }
 
-  static void setPaused(List<SimulatedBroker> brokers, boolean paused) {
+  public static void setPaused(List<SimulatedBroker> brokers, boolean paused) {
     brokers.forEach(broker -> broker.getMachine().getProcess().setPaused(paused));
   }
 
@@ -383,7 +383,7 @@ final class ClusterFixture {
     }
   }
 
-  void runSeconds(int seconds) {
+  public void runSeconds(int seconds) {
     simulator.runFor(Duration.ofSeconds(seconds));
   }
 
