@@ -354,7 +354,11 @@ final class TrackedTopic {
         };
     awaitCommits(
         Result.forwardFailure(
-            callback, _ -> session.fetchOffsets(Result.forwardFailure(callback, checkOffsets))));
+            callback,
+            _ ->
+                session.fetchOffsets(
+                    Result.forwardFailure(
+                        callback, stored -> checkOffsets.accept(stored.getOffsetsList())))));
   }
 
   /** Returns whether the shard has shown that the session was valid at {@code nanoTime}. */

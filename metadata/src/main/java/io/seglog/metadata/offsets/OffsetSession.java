@@ -16,12 +16,15 @@ import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.OffsetSessionSnapshot;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.StartChange;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.loop.SharedCallbacks;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
@@ -53,7 +56,10 @@ public final class OffsetSession {
       Failures.create(ErrorCode.NOT_COORDINATOR, "the offset session has moved to another broker");
 
   private record Commit(
-      List<CommittedOffset> offsets, long sizeBytes, Consumer<Result<Empty>> callback) {}
+      List<CommittedOffset> offsets,
+      List<StartChange> startChanges,
+      long sizeBytes,
+      Consumer<Result<Empty>> callback) {}
 
   private final EventLoop eventLoop;
   private final MetadataService metadata;
@@ -65,6 +71,7 @@ public final class OffsetSession {
   private final long previousEpoch;
   private final long previousSequence;
   private final CoalescedTask sendTask;
+  private final SessionStarts starts;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
   /** The values that the shard is known to hold. */
@@ -110,6 +117,7 @@ public final class OffsetSession {
     hasMembers = stored.getHasMembers();
     confirmedHasMembers = hasMembers;
     stored.getOffsetsList().forEach(this::confirmOffset);
+    starts = new SessionStarts(stored.getStarts());
     sendTask = new CoalescedTask(eventLoop, this::sendCommits);
   }
 
@@ -238,7 +246,7 @@ public final class OffsetSession {
 
   /** Returns whether a commit may still take effect. None can once a later one has succeeded. */
   public boolean hasPendingCommits() {
-    return isWriteUnresolved || !queue.isEmpty();
+    return isWriteUnresolved || !queue.isEmpty() || starts.hasPendingChange();
   }
 
   /** Returns a lower bound. A resumed session knows only its own commits. */
@@ -260,8 +268,36 @@ public final class OffsetSession {
     }
   }
 
+  public SessionStarts getStarts() {
+    return starts;
+  }
+
+  /** Returns whether each of the first {@code rangeCount} ranges has an offset or a Kafka start. */
+  public boolean hasAllPositions(int rangeCount) {
+    BitSet ranges = starts.copyKafkaRanges();
+    ranges.or(committedRanges);
+    return ranges.nextClearBit(0) >= rangeCount;
+  }
+
+  /** Sends {@code change} with the next request, and with each later one until it is stored. */
+  public void changeStarts(StartChange change) {
+    starts.addChange(change);
+    isRefreshDue = true;
+    sendTask.requestRun();
+  }
+
   /** Stores all of {@code offsets} or none. An entry with no offset deletes its range's value. */
   public void commitOffsets(List<CommittedOffset> offsets, Consumer<Result<Empty>> callback) {
+    commitOffsets(offsets, List.of(), callback);
+  }
+
+  /**
+   * As the other overload. Unlike in {@link #changeStarts}, a failure ends {@code startChanges}.
+   */
+  public void commitOffsets(
+      List<CommittedOffset> offsets,
+      List<StartChange> startChanges,
+      Consumer<Result<Empty>> callback) {
     Failure refusal =
         queueBytes < MAX_QUEUE_BYTES
             ? OperationValidator.validateOffsets(offsets)
@@ -271,20 +307,25 @@ public final class OffsetSession {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(refusal)));
       return;
     }
-    var message = CommitOffsets.newBuilder().addAllOffsets(offsets).build();
+    var message =
+        CommitOffsets.newBuilder().addAllOffsets(offsets).addAllStartChanges(startChanges).build();
     var commit =
-        new Commit(message.getOffsetsList(), Operations.estimateQueuedBytes(message), callback);
+        new Commit(
+            message.getOffsetsList(),
+            message.getStartChangesList(),
+            Operations.estimateQueuedBytes(message),
+            callback);
     queue.add(commit);
     queueBytes += commit.sizeBytes();
     sendTask.requestRun();
   }
 
   /** Reads the offsets from the shard, so the result is current even if the session is fenced. */
-  public void fetchOffsets(Consumer<Result<List<CommittedOffset>>> callback) {
+  public void fetchOffsets(Consumer<Result<GroupOffsets>> callback) {
     metadata.submitOperation(
         Operation.newBuilder().setFetchOffsets(writer.getKey()).build(),
         timeoutNanos,
-        result -> callback.accept(result.map(value -> value.getGroupOffsets().getOffsetsList())));
+        result -> callback.accept(result.map(OperationResult::getGroupOffsets)));
   }
 
   /**
@@ -294,6 +335,12 @@ public final class OffsetSession {
   public void deleteOffsets(Consumer<Result<Empty>> callback) {
     close();
     setHasMembers(false);
+    changeStarts(
+        StartChange.newBuilder()
+            .setClearsObservedStarts(true)
+            .setClearsNativeStarts(true)
+            .setHasKafkaReaders(false)
+            .build());
     commitOffsets(
         confirmedOffsets.keySet().stream()
             .map(index -> CommittedOffset.newBuilder().setRangeIndex(index).build())
@@ -340,7 +387,14 @@ public final class OffsetSession {
         .removeIf(offset -> Objects.equals(offset, confirmedOffsets.get(offset.getRangeIndex())));
     // Until this request succeeds, the shard may hold either the old or the new values.
     changes.keySet().forEach(confirmedOffsets::remove);
-    Operation request = createRequest(changes.values());
+    var startChanges = new ArrayList<>(starts.beginWrite());
+    for (Commit commit : commits) {
+      startChanges.addAll(commit.startChanges());
+      commit.startChanges().stream()
+          .flatMap(change -> change.getRangesList().stream())
+          .forEach(start -> confirmedOffsets.remove(start.getRangeIndex()));
+    }
+    Operation request = createRequest(changes.values(), startChanges);
     boolean sentHasMembers = hasMembers;
     if (!Objects.equals(confirmedHasMembers, hasMembers)) {
       confirmedHasMembers = null;
@@ -353,8 +407,10 @@ public final class OffsetSession {
         result -> {
           isRequestInFlight = false;
           sendTask.requestRun();
+          starts.endWrite(result.map(OperationResult::getGroupOffsets));
           if (result.isSuccess()) {
             changes.values().forEach(this::confirmOffset);
+            result.getValue().getGroupOffsets().getOffsetsList().forEach(this::confirmOffset);
             confirmedHasMembers = sentHasMembers;
             isWriteUnresolved = false;
           }
@@ -377,8 +433,10 @@ public final class OffsetSession {
     return commits;
   }
 
-  private Operation createRequest(Collection<CommittedOffset> changes) {
+  private Operation createRequest(
+      Collection<CommittedOffset> changes, List<StartChange> startChanges) {
     if (changes.isEmpty()
+        && startChanges.isEmpty()
         && !isRefreshDue
         && !isWriteUnresolved
         && Objects.equals(confirmedHasMembers, hasMembers)) {
@@ -390,6 +448,7 @@ public final class OffsetSession {
             .setWriter(writer)
             .setSequence(++lastSequence)
             .setHasMembers(hasMembers)
+            .addAllStartChanges(startChanges)
             .addAllOffsets(changes);
     return Operation.newBuilder().setCommitOffsets(commit).build();
   }
@@ -414,6 +473,6 @@ public final class OffsetSession {
 
   private void confirmOffset(CommittedOffset offset) {
     confirmedOffsets.put(offset.getRangeIndex(), offset);
-    committedRanges.set(offset.getRangeIndex(), offset.hasOffset());
+    committedRanges.set(offset.getRangeIndex(), offset.hasOffset() && offset.getOffset() >= 0);
   }
 }

@@ -78,6 +78,7 @@ public final class Operations {
       case CHECK_GROUP_EPOCH -> getNameHash(operation.getCheckGroupEpoch().getKey());
       case COMMIT_OFFSETS -> getNameHash(operation.getCommitOffsets().getWriter().getKey());
       case DELETE_GROUP_OFFSETS -> getNameHash(operation.getDeleteGroupOffsets().getKey());
+      case DELETE_RESET_MARKERS -> getNameHash(operation.getDeleteResetMarkers());
       case FETCH_OFFSETS -> getNameHash(operation.getFetchOffsets());
       case WRITE_GROUP_STATE -> getNameHash(operation.getWriteGroupState().getKey());
       case READ_GROUP_STATE -> getNameHash(operation.getReadGroupState().getKey());

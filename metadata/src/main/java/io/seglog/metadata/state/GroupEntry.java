@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The epoch and the committed offsets of one group in one topic. */
+/** The epoch, the committed offsets and the start positions of one group in one topic. */
 final class GroupEntry {
   /** Estimated heap of an entry with no offsets, including its keys. */
   static final int EMPTY_SIZE_BYTES = 512;
@@ -17,6 +17,7 @@ final class GroupEntry {
   private static final int OFFSET_SIZE_BYTES = 96;
 
   private final Map<Integer, CommittedOffset> offsetsByRange = new TreeMap<>();
+  private final EntryStarts starts;
   private AdvanceGroupEpoch advance;
   private long epoch;
   private long lastSequence;
@@ -33,6 +34,7 @@ final class GroupEntry {
     hasMembers = record.getOffsets().getHasMembers();
     coordinatorChanged = record.getOffsets().getCoordinatorChanged();
     record.getOffsets().getOffsetsList().forEach(this::storeOffset);
+    starts = new EntryStarts(record.getOffsets().getStarts());
   }
 
   long getEpoch() {
@@ -54,8 +56,24 @@ final class GroupEntry {
         : Math.max(0, timeMillis - (expiryMillis - advance.getRetentionMillis()));
   }
 
+  /** Excludes the start positions. */
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  EntryStarts getStarts() {
+    return starts;
+  }
+
+  /** KafkaJS commits a negative offset to request a reset, so that does not count. */
+  boolean hasOffset(int rangeIndex) {
+    CommittedOffset offset = offsetsByRange.get(rangeIndex);
+    return offset != null && offset.getOffset() >= 0;
+  }
+
+  /** Returns whether the entry holds nothing but its epoch. */
+  boolean isEmpty() {
+    return offsetsByRange.isEmpty() && !hasMembers && starts.isEmpty();
   }
 
   boolean hasMembers() {
@@ -85,7 +103,10 @@ final class GroupEntry {
   }
 
   void applyCommit(CommitOffsets commit, long timeMillis) {
-    commit.getOffsetsList().forEach(this::storeOffset);
+    for (CommittedOffset offset : commit.getOffsetsList()) {
+      storeOffset(offset);
+      starts.removeRange(offset.getRangeIndex());
+    }
     if (commit.hasHasMembers()) {
       hasMembers = commit.getHasMembers();
     }
@@ -98,19 +119,18 @@ final class GroupEntry {
     expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
   }
 
-  GroupOffsets toOffsets() {
+  GroupOffsets.Builder toOffsets() {
     return GroupOffsets.newBuilder()
         .setEpoch(epoch)
         .setHasMembers(hasMembers)
         .setCoordinatorChanged(coordinatorChanged)
-        .addAllOffsets(offsetsByRange.values())
-        .build();
+        .addAllOffsets(offsetsByRange.values());
   }
 
   GroupRecord toRecord() {
     return GroupRecord.newBuilder()
         .setAdvance(advance)
-        .setOffsets(toOffsets())
+        .setOffsets(toOffsets().setStarts(starts.toRecord()))
         .setLastSequence(lastSequence)
         .setExpiryMillis(expiryMillis)
         .build();

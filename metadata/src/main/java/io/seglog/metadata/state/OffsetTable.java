@@ -10,11 +10,13 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupEpoch;
 import io.seglog.protocol.message.GroupOffsets;
+import io.seglog.protocol.message.GroupStarts;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicPage;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.ListGroupTopics;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.StartChange;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
 import java.util.Collection;
@@ -27,12 +29,19 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The committed offsets of all groups in a shard's topics. */
+/** The committed offsets and start positions of all groups in a shard's topics. */
 final class OffsetTable {
   /** Keeps the reply to a fetch well below the frame limit. */
   private static final int MAX_ENTRY_BYTES = 2 << 20;
 
   private static final int TOMBSTONE_EVICTION_COMMAND_VERSION = 4;
+
+  private static final int START_COMMAND_VERSION = 5;
+
+  /** Start positions take at most this fraction of the limit, so that commits keep the rest. */
+  private static final int START_SHARE_DIVISOR = 4;
+
+  private static final int MARKER_SHARE_DIVISOR = 8;
 
   private static final TopicId MIN_TOPIC_ID = new TopicId(Long.MIN_VALUE, Long.MIN_VALUE);
 
@@ -49,19 +58,29 @@ final class OffsetTable {
   /** The entries that only show an earlier write, such as those of a deleted group. */
   private final NavigableMap<Long, GroupEntry> tombstonesByEpoch = new TreeMap<>();
 
+  private final ResetMarkers markers;
   private long lastEpoch;
-  private long sizeBytes;
+  private long entryBytes;
+  private long startBytes;
 
   OffsetTable(ShardRecord record) {
     lastEpoch = record.getLastGroupEpoch();
+    markers = new ResetMarkers(record.getResetMarkersList());
   }
 
   long getSizeBytes() {
-    return sizeBytes;
+    return entryBytes + startBytes + markers.getSizeBytes();
+  }
+
+  ResetMarkers getMarkers() {
+    return markers;
   }
 
   void writeTo(ShardRecord.Builder record) {
-    record.setLastGroupEpoch(lastEpoch).setGroupCount(entriesInGroupOrder.size());
+    record
+        .setLastGroupEpoch(lastEpoch)
+        .setGroupCount(entriesInGroupOrder.size())
+        .addAllResetMarkers(markers.listRecords());
   }
 
   Collection<GroupEntry> listEntries() {
@@ -73,7 +92,7 @@ final class OffsetTable {
     var key = new Key(record.getAdvance().getKey());
     entriesInGroupOrder.put(key, entry);
     entriesByTopic.computeIfAbsent(key.topicId(), _ -> new TreeMap<>()).put(key.group(), entry);
-    sizeBytes += entry.getSizeBytes();
+    countEntry(entry, 1);
     indexTombstone(entry);
     return entry;
   }
@@ -103,7 +122,7 @@ final class OffsetTable {
       context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
     }
     // Built now: a lazy reply could hand out the epoch of a later advance in the same batch.
-    GroupOffsets offsets = reply.mergeFrom(entry.toOffsets()).build();
+    GroupOffsets offsets = reply.mergeFrom(fetchOffsets(topic, advance.getKey())).build();
     return Result.ofValue(OperationResult.newBuilder().setGroupOffsets(offsets)::build);
   }
 
@@ -134,9 +153,11 @@ final class OffsetTable {
                 .formatted(writer.getEpoch(), Failures.quoteText(writer.getKey().getGroup())));
   }
 
-  GroupOffsets fetchOffsets(GroupTopic key) {
+  GroupOffsets fetchOffsets(Topic topic, GroupTopic key) {
     GroupEntry entry = findEntry(key);
-    return entry == null ? GroupOffsets.getDefaultInstance() : entry.toOffsets();
+    return entry == null
+        ? GroupOffsets.getDefaultInstance()
+        : entry.toOffsets().setStarts(describeStarts(topic, entry)).build();
   }
 
   GroupTopicPage listPage(ListGroupTopics request, int limit, TopicTable topics) {
@@ -164,6 +185,7 @@ final class OffsetTable {
               .setHasMembers(entry.hasMembers())
               .setOffsetCount(entry.getOffsetCount()));
     }
+    markers.findSummary(request.getGroup()).ifPresent(page::addEntries);
     return page.build();
   }
 
@@ -182,8 +204,17 @@ final class OffsetTable {
     }
   }
 
-  void removeTopic(TopicId topicId) {
-    removeExpiredEntries(topicId, Expiry.NEVER);
+  void removeTopic(Topic topic, CommandContext context) {
+    for (GroupEntry entry : List.copyOf(getEntriesByGroup(topic.getId()).values())) {
+      removeEntry(entry);
+      if (entry.getStarts().hasKafkaReaders()) {
+        markers.addMarker(
+            entry.getAdvance().getKey(),
+            topic.getName(),
+            context.timeMillis(),
+            context.maxOffsetBytes() / MARKER_SHARE_DIVISOR);
+      }
+    }
   }
 
   private Result<Reply> applyCommit(
@@ -194,31 +225,92 @@ final class OffsetTable {
           "commit sequence=%d must exceed %d"
               .formatted(commit.getSequence(), entry.getLastSequence()));
     }
-    if (commit.getSequence() == entry.getLastSequence()) {
+    if (commit.getSequence() > entry.getLastSequence()) {
+      CommitOffsets expanded = addInitialOffsets(topic, entry, commit);
+      long growthBytes = 0;
+      for (CommittedOffset offset : expanded.getOffsetsList()) {
+        Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
+        if (failure != null) {
+          return Result.ofFailure(failure);
+        }
+        growthBytes += Math.max(0, entry.computeGrowthBytes(offset));
+      }
+      if (growthBytes > 0
+          && (entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES
+              || !reserveCapacity(growthBytes, entry, context))) {
+        return createCapacityFailure(context);
+      }
+      changeEntry(topic, entry, expanded, growthBytes, context);
+    }
+    if (commit.getStartChangesCount() == 0) {
       return Reply.EMPTY;
     }
-    long growthBytes = 0;
-    for (CommittedOffset offset : commit.getOffsetsList()) {
-      Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
-      if (failure != null) {
-        return Result.ofFailure(failure);
+    boolean commitsRanges =
+        commit.getStartChangesList().stream().anyMatch(StartChange::getCommitsRanges);
+    return Result.ofValue(() -> {
+      GroupOffsets.Builder reply = commitsRanges ? entry.toOffsets() : GroupOffsets.newBuilder();
+      return OperationResult.newBuilder()
+          .setGroupOffsets(reply.setStarts(describeStarts(topic, entry)))
+          .build();
+    });
+  }
+
+  /** Puts the ranges of each change with {@code commits_ranges} before the commit's own offsets. */
+  private static CommitOffsets addInitialOffsets(
+      Topic topic, GroupEntry entry, CommitOffsets commit) {
+    List<CommittedOffset> initialOffsets =
+        entry.getStarts().selectInitialOffsets(topic, entry, commit.getStartChangesList());
+    return initialOffsets.isEmpty()
+        ? commit
+        : commit.toBuilder()
+            .clearOffsets()
+            .addAllOffsets(initialOffsets)
+            .addAllOffsets(commit.getOffsetsList())
+            .build();
+  }
+
+  private void changeEntry(
+      Topic topic,
+      GroupEntry entry,
+      CommitOffsets commit,
+      long growthBytes,
+      CommandContext context) {
+    long freeBytes =
+        Math.min(
+            context.maxOffsetBytes() / START_SHARE_DIVISOR - startBytes,
+            context.maxOffsetBytes() - getSizeBytes() - growthBytes);
+    long maxStartBytes = entry.getStarts().getSizeBytes() + freeBytes;
+    String group = entry.getAdvance().getKey().getGroup();
+    countEntry(entry, -1);
+    if (context.version() >= START_COMMAND_VERSION && entry.getOffsetCount() == 0) {
+      entry
+          .getStarts()
+          .initializeRangeCount(
+              markers.hasMarker(group, topic.getName()) ? 0 : topic.getRangeCount());
+    }
+    for (StartChange change : commit.getStartChangesList()) {
+      if (change.getClearsResetMarker()) {
+        markers.removeMarker(group, topic.getName());
       }
-      growthBytes += Math.max(0, entry.computeGrowthBytes(offset));
+      entry.getStarts().applyChange(topic, entry, change, maxStartBytes);
     }
-    if (growthBytes > 0
-        && (entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES
-            || !reserveCapacity(growthBytes, entry, context))) {
-      return createCapacityFailure(context);
-    }
-    sizeBytes -= entry.getSizeBytes();
     entry.applyCommit(commit, context.timeMillis());
-    sizeBytes += entry.getSizeBytes();
+    if (entry.isEmpty()) {
+      entry.getStarts().clearRangeCount();
+    }
+    countEntry(entry, 1);
     indexTombstone(entry);
-    return Reply.EMPTY;
+  }
+
+  private GroupStarts describeStarts(Topic topic, GroupEntry entry) {
+    String group = entry.getAdvance().getKey().getGroup();
+    return entry
+        .getStarts()
+        .describeStarts(topic, entry, markers.hasMarker(group, topic.getName()));
   }
 
   private void indexTombstone(GroupEntry entry) {
-    if (entry.getOffsetCount() == 0 && !entry.hasMembers() && entry.getLastSequence() > 0) {
+    if (entry.isEmpty() && entry.getLastSequence() > 0) {
       tombstonesByEpoch.put(entry.getEpoch(), entry);
     } else {
       tombstonesByEpoch.remove(entry.getEpoch());
@@ -231,7 +323,7 @@ final class OffsetTable {
    */
   private boolean reserveCapacity(
       long growthBytes, @Nullable GroupEntry growingEntry, CommandContext context) {
-    while (sizeBytes + growthBytes > context.maxOffsetBytes()) {
+    while (getSizeBytes() + growthBytes > context.maxOffsetBytes()) {
       Optional<GroupEntry> tombstone =
           tombstonesByEpoch.values().stream()
               .filter(entry -> !entry.equals(growingEntry))
@@ -261,7 +353,12 @@ final class OffsetTable {
     if (entriesByGroup.isEmpty()) {
       entriesByTopic.remove(key.topicId());
     }
-    sizeBytes -= entry.getSizeBytes();
+    countEntry(entry, -1);
+  }
+
+  private void countEntry(GroupEntry entry, int sign) {
+    entryBytes += sign * entry.getSizeBytes();
+    startBytes += sign * entry.getStarts().getSizeBytes();
   }
 
   private static Result<Reply> createCapacityFailure(CommandContext context) {

@@ -104,6 +104,7 @@ public final class ShardState {
             topics.getStorages(),
             listener);
     sealTimes.recordBatch(batch, context);
+    offsets.getMarkers().removeExpiredMarkers(context.earliestMillis());
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
     groupStates.evictEntries(computeMaxGroupStateBytes(context));
@@ -158,7 +159,7 @@ public final class ShardState {
             GroupTopic key = operation.getFetchOffsets();
             yield topics
                 .resolveTopic(key.getTopicId())
-                .map(_ -> builder.setGroupOffsets(offsets.fetchOffsets(key)));
+                .map(topic -> builder.setGroupOffsets(offsets.fetchOffsets(topic, key)));
           }
           case CHECK_GROUP_EPOCH -> {
             GroupEpoch writer = operation.getCheckGroupEpoch();
@@ -294,6 +295,10 @@ public final class ShardState {
       case WRITE_GROUP_STATE ->
           groupStates.applyWrite(
               operation.getWriteGroupState(), computeMaxGroupStateBytes(context));
+      case DELETE_RESET_MARKERS -> {
+        offsets.getMarkers().removeGroup(operation.getDeleteResetMarkers().getGroup());
+        yield Reply.EMPTY;
+      }
       case DELETE_GROUP_OFFSETS -> offsets.deleteOffsets(operation.getDeleteGroupOffsets());
       default ->
           throw new MalformedDataException("kind=" + operation.getKindCase() + " is not a write");

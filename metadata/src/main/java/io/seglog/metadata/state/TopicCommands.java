@@ -134,7 +134,7 @@ final class TopicCommands {
     creates.recordOutcome(
         computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, context);
     topics.removeTopic(topic);
-    offsets.removeTopic(topicId);
+    offsets.removeTopic(topic, context);
     for (int index = 0; index < topic.getRangeCount(); index++) {
       context.reportRangeChange(topic, index);
       topic

@@ -11,6 +11,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.GroupTopic;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,7 +123,11 @@ class OffsetSessionTest {
   }
 
   private List<CommittedOffset> fetchOffsets() {
-    Result<List<CommittedOffset>> result = cluster.simulator.awaitResult(session::fetchOffsets);
+    Result<List<CommittedOffset>> result =
+        cluster
+            .simulator
+            .<Result<GroupOffsets>>awaitResult(session::fetchOffsets)
+            .map(GroupOffsets::getOffsetsList);
     return result.getValue();
   }
 }
