@@ -89,7 +89,10 @@ public enum Compression {
     return output;
   }
 
-  InputStream openDecompressor(ByteBuf input) throws IOException {
+  /**
+   * {@code isStrict} refuses LZ4 blocks that their format forbids, but that releases have stored.
+   */
+  InputStream openDecompressor(ByteBuf input, boolean isStrict) throws IOException {
     try {
       return switch (this) {
         case NONE -> new ByteBufInputStream(input);
@@ -98,7 +101,7 @@ public enum Compression {
                 new ByteBufInputStream(input),
                 Math.clamp(input.readableBytes(), 1, GZIP_BUFFER_BYTES));
         case SNAPPY -> SnappyStreams.openDecompressor(input);
-        case LZ4 -> Lz4Frames.openDecompressor(input);
+        case LZ4 -> Lz4Frames.openDecompressor(input, isStrict);
         case ZSTD -> ZstdStreams.openDecompressor(new ByteBufInputStream(input));
       };
     } catch (LinkageError e) {

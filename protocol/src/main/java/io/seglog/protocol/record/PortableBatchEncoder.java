@@ -64,7 +64,7 @@ public final class PortableBatchEncoder {
 
   private static ByteBuf decompressPayload(Compression compression, ByteBuf payload)
       throws IOException {
-    try (InputStream input = compression.openDecompressor(payload)) {
+    try (InputStream input = compression.openDecompressor(payload, /* isStrict= */ false)) {
       byte[] records = input.readNBytes(RecordCursor.MAX_DECOMPRESSED_BYTES);
       if (input.read() >= 0) {
         throw new IOException("payload exceeds " + RecordCursor.MAX_DECOMPRESSED_BYTES + " bytes");

@@ -10,6 +10,7 @@ import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.util.OptionalLong;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -21,21 +22,24 @@ final class PortablePayloads {
   private static final int GZIP_DEFLATE_PREFIX = 0x1f8b08;
   private static final int SNAPPY_VERSION = 1;
 
-  private static final int LZ4_MAGIC = 0x184d2204;
-  private static final int LZ4_MIN_HEADER_BYTES = 7;
-  private static final int LZ4_BLOCK_CHECKSUM_FLAG = 0x10;
-  private static final int LZ4_CONTENT_SIZE_FLAG = 0x08;
-  private static final int LZ4_CONTENT_CHECKSUM_FLAG = 0x04;
-
   private PortablePayloads() {}
 
-  /** As {@link Compression#openDecompressor}. For gzip, the last read reports a violation. */
+  /**
+   * As {@link Compression#openDecompressor}. A read may report a violation, at the latest the last.
+   */
   static InputStream openDecompressor(Compression compression, ByteBuf payload) throws IOException {
     if (compression == Compression.GZIP) {
       return new GzipMemberStream(payload.slice());
     }
     checkFraming(compression, payload);
-    return compression.openDecompressor(payload);
+    OptionalLong declaredBytes =
+        compression == Compression.ZSTD
+            ? ZstdFrames.findContentSize(payload)
+            : OptionalLong.empty();
+    InputStream content = compression.openDecompressor(payload, /* isStrict= */ true);
+    return declaredBytes.isEmpty()
+        ? content
+        : new DeclaredSizeStream(content, declaredBytes.getAsLong());
   }
 
   /** Decompresses only a gzip payload that contains the first bytes of a second member. */
@@ -103,13 +107,13 @@ final class PortablePayloads {
   }
 
   private static void checkLz4Frame(ByteBuf payload) throws IOException {
-    if (!payload.isReadable(LZ4_MIN_HEADER_BYTES) || payload.getIntLE(0) != LZ4_MAGIC) {
+    if (!payload.isReadable(Lz4Frames.MIN_HEADER_BYTES) || payload.getIntLE(0) != Lz4Frames.MAGIC) {
       throw new IOException("payload must start with the header of an LZ4 frame");
     }
     int flags = payload.getByte(Integer.BYTES);
-    int contentSizeBytes = (flags & LZ4_CONTENT_SIZE_FLAG) == 0 ? 0 : Long.BYTES;
-    int blockChecksumBytes = (flags & LZ4_BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES;
-    skipBytes(payload, LZ4_MIN_HEADER_BYTES + contentSizeBytes, "LZ4 frame header");
+    int contentSizeBytes = (flags & Lz4Frames.CONTENT_SIZE_FLAG) == 0 ? 0 : Long.BYTES;
+    int blockChecksumBytes = (flags & Lz4Frames.BLOCK_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES;
+    skipBytes(payload, Lz4Frames.MIN_HEADER_BYTES + contentSizeBytes, "LZ4 frame header");
     while (true) {
       Frames.requireReadable(payload, Integer.BYTES, "LZ4 block header");
       int header = payload.readIntLE();
@@ -122,7 +126,8 @@ final class PortablePayloads {
       }
       skipBytes(payload, (header & Integer.MAX_VALUE) + blockChecksumBytes, "LZ4 block");
     }
-    if (payload.readableBytes() != ((flags & LZ4_CONTENT_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES)) {
+    if (payload.readableBytes()
+        != ((flags & Lz4Frames.CONTENT_CHECKSUM_FLAG) == 0 ? 0 : Integer.BYTES)) {
       throw new IOException("payload must be exactly one LZ4 frame");
     }
   }
@@ -164,6 +169,26 @@ final class PortablePayloads {
   // The JVM links the optional library on the first use of this class.
   private static final class ZstdFrames {
     private static final int MAGIC = 0xfd2fb528;
+    private static final int MAX_HEADER_BYTES = 18;
+    private static final int DESCRIPTOR_INDEX = 4;
+    private static final int WINDOW_INDEX = 5;
+    private static final int SINGLE_SEGMENT_FLAG = 0x20;
+    private static final int CONTENT_SIZE_FLAGS = 0xc0 | SINGLE_SEGMENT_FLAG;
+
+    /**
+     * Encodes 128 MiB, the reference decoder's default limit. A greater byte is a larger window.
+     */
+    private static final int MAX_WINDOW_DESCRIPTOR = (27 - 10) << 3;
+
+    /** The library does not check this size if the last block is empty. Requires a whole frame. */
+    static OptionalLong findContentSize(ByteBuf frame) {
+      if ((frame.getByte(frame.readerIndex() + DESCRIPTOR_INDEX) & CONTENT_SIZE_FLAGS) == 0) {
+        return OptionalLong.empty();
+      }
+      int headerBytes = Math.min(MAX_HEADER_BYTES, frame.readableBytes());
+      return OptionalLong.of(
+          Zstd.getFrameContentSize(ByteBufUtil.getBytes(frame, frame.readerIndex(), headerBytes)));
+    }
 
     static void checkFrame(ByteBuf payload) throws IOException {
       try {
@@ -175,6 +200,12 @@ final class PortablePayloads {
         }
       } catch (ZstdException e) {
         throw new IOException(e);
+      }
+      // A single segment has no window descriptor: its window is its content.
+      int startIndex = payload.readerIndex();
+      if ((payload.getByte(startIndex + DESCRIPTOR_INDEX) & SINGLE_SEGMENT_FLAG) == 0
+          && payload.getUnsignedByte(startIndex + WINDOW_INDEX) > MAX_WINDOW_DESCRIPTOR) {
+        throw new IOException("zstd frame must have a window of at most 128 MiB");
       }
     }
   }

@@ -35,14 +35,7 @@ class PortablePayloadsTest {
   @ParameterizedTest
   @EnumSource(names = {"GZIP", "SNAPPY", "ZSTD"})
   void readsStoredBatchWithTwoFrames(Compression compression) {
-    var batch = new BatchView();
-    batch.wrapBuffer(createBatch(compression, compressInTwoFrames(compression, 20)), 0);
-    var cursor = new RecordCursor();
-    int recordCount = 0;
-    for (cursor.openBatch(batch); cursor.nextRecord(); ) {
-      recordCount++;
-    }
-    assertThat(recordCount).isEqualTo(3);
+    assertReadable(compression, compressInTwoFrames(compression, 20));
   }
 
   @ParameterizedTest
@@ -122,6 +115,70 @@ class PortablePayloadsTest {
             validatePayload(
                 Compression.GZIP, Unpooled.wrappedBuffer(member.readSlice(10), fileName, member)))
         .isNull();
+  }
+
+  /** The frame has one raw block, and an empty last block. */
+  @ParameterizedTest
+  @CsvSource({"0, 27, true", "1000000, 17, false", "0, 28, false", "0, 31, false"})
+  void refusesZstdFrameWithWrongSizeOrLargeWindowButReadsStoredOne(
+      int excessBytes, int windowExponent, boolean isValid) {
+    ByteBuf frame =
+        Unpooled.buffer()
+            .writeBytes(HexFormat.of().parseHex("28b52ffd80"))
+            .writeByte((windowExponent - 10) << 3)
+            .writeIntLE(records.readableBytes() + excessBytes)
+            .writeMediumLE(records.readableBytes() << 3)
+            .writeBytes(records)
+            .writeMediumLE(1);
+
+    assertThat(validatePayload(Compression.ZSTD, frame) == null).isEqualTo(isValid);
+    assertReadable(Compression.ZSTD, frame);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "0, false"})
+  void refusesLz4MatchWithOffsetZeroButReadsStoredOne(int matchOffset, boolean isValid) {
+    // One record with a value of 20 zero bytes, of which the match replaces eight.
+    String block = "84 3400000001280000 %02x00 b0 0000000000000000000000".formatted(matchOffset);
+    byte[] frame =
+        HexFormat.of()
+            .parseHex("04224d18604082 17000000 %s 00000000".formatted(block).replace(" ", ""));
+    var batch = new BatchView();
+    batch.wrapBuffer(createBatch(Compression.LZ4, Unpooled.wrappedBuffer(frame)), 0);
+    // The last offset delta and the record count.
+    batch.getBuffer().setInt(23, 0).setInt(57, 1);
+    batch.updateChecksum();
+
+    Failure failure =
+        new BatchValidator().validateBatch(batch.getBuffer(), 0, batch.getSizeBytes());
+
+    assertThat(failure == null).as("%s", failure).isEqualTo(isValid);
+    assertThat(countRecords(batch)).isOne();
+  }
+
+  @Test
+  void readsStoredLz4FrameAfterSkippableFrame() {
+    assertReadable(
+        Compression.LZ4,
+        Unpooled.wrappedBuffer(
+            Unpooled.wrappedBuffer(HexFormat.of().parseHex("5f2a4d180100000000")),
+            Compression.LZ4.compressBytes(records)));
+  }
+
+  private static void assertReadable(Compression compression, ByteBuf payload) {
+    var batch = new BatchView();
+    batch.wrapBuffer(createBatch(compression, payload), 0);
+    assertThat(countRecords(batch)).isEqualTo(3);
+  }
+
+  private static int countRecords(BatchView batch) {
+    int recordCount = 0;
+    try (var cursor = new RecordCursor()) {
+      for (cursor.openBatch(batch); cursor.nextRecord(); ) {
+        recordCount++;
+      }
+    }
+    return recordCount;
   }
 
   private ByteBuf compressInTwoFrames(Compression compression, int splitIndex) {
