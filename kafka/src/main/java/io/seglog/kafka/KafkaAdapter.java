@@ -23,13 +23,11 @@ import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.FailedSends;
-import io.seglog.kafka.produce.ForwardOrderGuard;
+import io.seglog.kafka.produce.LocalAppender;
 import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
-import io.seglog.kafka.produce.SequenceReuseGuard;
-import io.seglog.kafka.produce.UpgradeWindow;
 import io.seglog.kafka.security.KafkaAuthenticator;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget;
@@ -72,9 +70,7 @@ final class KafkaAdapter {
       RedirectedBatches redirectedBatches,
       FailedSends failedSends,
       MemoryBudget smallProduceMemory,
-      UpgradeWindow upgradeWindow,
-      SequenceReuseGuard reuseGuard,
-      ForwardOrderGuard orderGuard,
+      LocalAppender localAppender,
       PauseDetector pauseDetector,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.pauseDetector = pauseDetector;
@@ -90,7 +86,7 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    appenders = new LoopAppenders(context, upgradeWindow, reuseGuard, orderGuard);
+    appenders = new LoopAppenders(context, localAppender);
     var produceHandler =
         new ProduceHandler(
             context,

@@ -9,13 +9,10 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.FrameGate;
 import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.metadata.TopicCatalog;
-import io.seglog.kafka.produce.AppendForwarder;
 import io.seglog.kafka.produce.FailedSends;
-import io.seglog.kafka.produce.ForwardOrderGuard;
+import io.seglog.kafka.produce.LocalAppender;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
-import io.seglog.kafka.produce.SequenceReuseGuard;
-import io.seglog.kafka.produce.UpgradeWindow;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
@@ -50,14 +47,8 @@ public final class KafkaListener {
   /** Element i is confined to data loop i. */
   private final @Nullable KafkaAdapter[] adapters;
 
-  /** Element i is confined to data loop i. */
-  private final @Nullable UpgradeWindow[] upgradeWindows;
-
   /** Element i is confined to data loop i. Forwarded batches need it without an adapter. */
-  private final @Nullable SequenceReuseGuard[] reuseGuards;
-
-  /** Element i is confined to data loop i. Forwarded batches need it without an adapter. */
-  private final @Nullable ForwardOrderGuard[] orderGuards;
+  private final @Nullable LocalAppender[] localAppenders;
 
   /** Element i is confined to data loop i. A pause may precede the creation of its adapter. */
   private final @Nullable PauseDetector[] pauseDetectors;
@@ -71,21 +62,16 @@ public final class KafkaListener {
     this.limiter = limiter;
     this.broker = broker;
     adapters = new KafkaAdapter[broker.dataLoops().size()];
-    upgradeWindows = new UpgradeWindow[adapters.length];
-    reuseGuards = new SequenceReuseGuard[adapters.length];
-    orderGuards = new ForwardOrderGuard[adapters.length];
+    localAppenders = new LocalAppender[adapters.length];
     pauseDetectors = new PauseDetector[adapters.length];
     for (RangeServices loop : broker.dataLoops()) {
       loop.getEventLoop()
           .execute(() -> {
-            upgradeWindows[loop.context().loopIndex()] = new UpgradeWindow(loop);
             pauseDetectors[loop.context().loopIndex()] =
                 new PauseDetector(loop.context().environment());
-            var reuseGuard = new SequenceReuseGuard(loop);
-            reuseGuards[loop.context().loopIndex()] = reuseGuard;
-            var orderGuard = new ForwardOrderGuard(loop.context().environment());
-            orderGuards[loop.context().loopIndex()] = orderGuard;
-            AppendForwarder.registerReceiver(loop, reuseGuard, orderGuard);
+            var localAppender = new LocalAppender(loop);
+            localAppenders[loop.context().loopIndex()] = localAppender;
+            localAppender.registerReceiver();
             redirectedBatches.registerReceiver(loop);
           });
     }
@@ -256,9 +242,7 @@ public final class KafkaListener {
               redirectedBatches,
               failedSends,
               smallProduceMemory,
-              requireNonNull(upgradeWindows[loopIndex]),
-              requireNonNull(reuseGuards[loopIndex]),
-              requireNonNull(orderGuards[loopIndex]),
+              requireNonNull(localAppenders[loopIndex]),
               requireNonNull(pauseDetectors[loopIndex]),
               ownerIndex -> getAdapter(ownerIndex).getAppenders());
       adapters[loopIndex] = adapter;

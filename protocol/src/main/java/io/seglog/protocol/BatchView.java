@@ -159,6 +159,14 @@ public final class BatchView {
     destination.writeBytes(buffer, startIndex, getSizeBytes());
   }
 
+  /** Returns a view of a copy on the heap, which needs no release. */
+  public BatchView copyBatch() {
+    var copy = new BatchView();
+    copy.wrapBuffer(Unpooled.buffer(getSizeBytes()), 0);
+    copyBytesTo(copy.getBuffer());
+    return copy;
+  }
+
   private int computeChecksum() {
     checksum.reset();
     checksum.update(

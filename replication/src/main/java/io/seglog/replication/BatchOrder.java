@@ -1,6 +1,9 @@
 package io.seglog.replication;
 
-/** What a listener knows about the earlier batches that the producer of a batch may still send. */
+/**
+ * What the caller of an append knows about the earlier batches that the producer of a batch may
+ * still send.
+ */
 public enum BatchOrder {
   /** The producer handles sequence errors itself. */
   UNCHECKED,

@@ -17,7 +17,8 @@ public interface RangeLeaders {
    * <p>{@code listener} is called exactly once with {@code tag}, possibly inline, and within a
    * bounded time even if the shard or both followers are down.
    */
-  void appendBatch(RangeId rangeId, BatchView batch, AppendListener listener, int tag);
+  void appendBatch(
+      RangeId rangeId, BatchView batch, AppendOptions options, AppendListener listener, int tag);
 
   /** Gets the range for reading, inline if it is loaded. Opens no segment. */
   void loadRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback);

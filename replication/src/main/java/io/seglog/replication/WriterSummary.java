@@ -1,8 +1,8 @@
 package io.seglog.replication;
 
 /**
- * Who appends to a range. A writer is a positive hash of {@link AppendListener#getWriterKey}.
- * Ranges with the same writers have the same minimum, on whichever brokers they are.
+ * Who appends to a range. A writer is a positive hash of {@link AppendOptions#writerKey}. Ranges
+ * with the same writers have the same minimum, on whichever brokers they are.
  *
  * @param minWriter the least writer seen so far, or {@link #NO_WRITER}
  * @param confirmedMinWriter a minimum that has recurred so often that no lesser one is likely to be

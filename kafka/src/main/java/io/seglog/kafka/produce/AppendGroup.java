@@ -8,17 +8,13 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.ClientLibrary;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
-import io.seglog.protocol.BatchView;
-import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
-import io.seglog.replication.AppendListener;
-import io.seglog.replication.BatchOrder;
+import io.seglog.replication.AppendOptions;
+import io.seglog.replication.AppendOptions.GapPolicy;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
-import io.seglog.replication.producer.ProducerTable;
-import io.seglog.replication.producer.SequenceStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -29,14 +25,14 @@ import org.jspecify.annotations.Nullable;
  * The appends of one request that one loop owns. They reach that loop in one task, and their
  * results return in one task.
  */
-final class AppendGroup implements AppendListener {
+final class AppendGroup implements KafkaAppendListener {
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final RangeServices owner;
   private final KafkaConnection connection;
-  private final String clientId;
+  private final long clientKey;
   private final boolean mayOvertake;
-  private final boolean isFromLibrdkafka;
+  private final GapPolicy gapPolicy;
   private final ProduceRequest request;
   private final boolean isFromKafkaJs;
   private final long retryTimeoutNanos;
@@ -61,8 +57,14 @@ final class AppendGroup implements AppendListener {
     KafkaCall<ProduceRequest> call = produce.getCall();
     connection = call.getConnection();
     mayOvertake = connection.getClientLibrary().handlesAllRetries();
-    isFromLibrdkafka = connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA;
-    clientId = call.getHeader().clientId();
+    // A sequence error is fatal to librdkafka.
+    gapPolicy =
+        connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA
+            ? GapPolicy.ALLOW_AFTER_UNCLEAN_SEAL
+            : GapPolicy.REFUSE;
+    clientKey =
+        ((long) connection.getRemoteAddress().host().hashCode() << Integer.SIZE)
+            + call.getHeader().clientId().hashCode();
     request = call.getRequest();
   }
 
@@ -74,8 +76,18 @@ final class AppendGroup implements AppendListener {
     return isFromKafkaJs;
   }
 
-  @Nullable SequenceReuse getSequenceReuse(int tag) {
-    return appends.get(tag).getSequenceReuse();
+  @Nullable DuplicateCheck getDuplicateCheck(int tag) {
+    return appends.get(tag).getDuplicateCheck();
+  }
+
+  /** Returns the options for an attempt that starts now. */
+  AppendOptions createOptions(int tag) {
+    PartitionAppend append = appends.get(tag);
+    BatchSequence sequence = append.getSequence();
+    return AppendOptions.ofWriter(
+            sequence == null ? clientKey : sequence.producerId(), /* isClientNearby= */ false)
+        .withOrder(append.getOrder(), gapPolicy)
+        .withSegmentWait(mayAwaitSegment(tag));
   }
 
   /** Returns for how long this broker may retry a batch. */
@@ -93,21 +105,13 @@ final class AppendGroup implements AppendListener {
     addReport(() -> appends.get(tag).handleDeletedTopic(failure, batch));
   }
 
-  /** The result of a batch that only its producer can send to the leader in {@code failure}. */
-  void onRedirectRequired(int tag, Failure failure) {
-    addReport(() -> appends.get(tag).reportRedirect(failure));
-  }
-
   /** The result of a batch that another broker has committed. */
   void onAppendForwarded(int tag, ForwardedAppend result) {
-    if (result.hasAppendTimeMillis()) {
-      onAppendTime(tag, result.getAppendTimeMillis());
-    }
     addReport(() -> appends.get(tag).reportForwardedCommit(result));
   }
 
-  /** The result of a batch that may be a copy of one at or below {@code newestOffset}. */
-  void onPossibleDuplicate(int tag, long newestOffset) {
+  @Override
+  public void onPossibleDuplicate(int tag, long newestOffset) {
     addReport(() -> appends.get(tag).reportPossibleDuplicate(newestOffset));
   }
 
@@ -129,31 +133,6 @@ final class AppendGroup implements AppendListener {
         });
   }
 
-  @Override
-  public BatchOrder getBatchOrder(int tag) {
-    return appends.get(tag).getOrder();
-  }
-
-  /**
-   * Continues a librdkafka producer after the batches that an unclean seal has lost, because a
-   * sequence error is fatal to it. The offset gap of that seal follows its newest stored batch.
-   */
-  @Override
-  public SequenceStatus reviseSequenceStatus(
-      int tag, LeaderRange range, BatchView batch, SequenceStatus status, ProducerTable producers) {
-    if (status != SequenceStatus.OUT_OF_ORDER
-        || !isFromLibrdkafka
-        || getBatchOrder(tag) != BatchOrder.OLDEST
-        || !producers.followsGap(batch)) {
-      return status;
-    }
-    long[] offsets = producers.listRetainedOffsets(batch.getProducerId());
-    boolean followsOffsetGap =
-        offsets.length > 0
-            && range.getCommitOffset() - offsets[offsets.length - 1] >= Segments.MAX_RECORD_COUNT;
-    return followsOffsetGap ? SequenceStatus.NEXT : status;
-  }
-
   /**
    * A leader hint spares the Java producer its backoff, but makes it rebuild and reload the
    * metadata of all its partitions. That is the lower cost only after a failure, which has raised
@@ -165,16 +144,12 @@ final class AppendGroup implements AppendListener {
     addReport(() -> appends.get(tag).reportResendRequest(hintedRoute));
   }
 
-  @Override
-  public long getWriterKey(long producerId) {
-    return producerId >= 0
-        ? producerId
-        : ((long) connection.getRemoteAddress().host().hashCode() << Integer.SIZE)
-            + clientId.hashCode();
+  /** As {@link #onResendRequired}, for a producer that gets no leader hint. */
+  void requestResend(int tag) {
+    addReport(() -> appends.get(tag).reportResendRequest(null));
   }
 
-  @Override
-  public boolean mayAwaitSegment(int tag) {
+  boolean mayAwaitSegment(int tag) {
     return !appends.get(tag).isShardUnavailable();
   }
 

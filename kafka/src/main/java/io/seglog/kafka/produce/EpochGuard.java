@@ -2,8 +2,6 @@ package io.seglog.kafka.produce;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.Unpooled;
-import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.produce.RetainedBatchComparison.Outcome;
 import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
@@ -12,14 +10,14 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.replication.AppendListener;
-import io.seglog.replication.BatchOrder;
+import io.seglog.replication.AppendOptions;
+import io.seglog.replication.AppendOptions.RecordCheck;
 import io.seglog.replication.LeaderRange;
-import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.RetainedBatches;
-import io.seglog.replication.producer.SequenceStatus;
+import io.seglog.replication.producer.SequenceConflict;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.limits.LruCache;
 import java.util.Arrays;
@@ -27,6 +25,7 @@ import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -41,7 +40,7 @@ import org.apache.kafka.common.protocol.Errors;
  * the producer state retains. A batch is stored only while its request awaits the result, because
  * after a retriable error its producer may renumber it for a failure on another partition.
  */
-public final class EpochGuard {
+final class EpochGuard {
   /** Clients do not retry this error, and it does not say whether the records are stored. */
   static final Errors POSSIBLE_DUPLICATE_ERROR = Errors.UNKNOWN_SERVER_ERROR;
 
@@ -50,8 +49,6 @@ public final class EpochGuard {
           ErrorCode.OUTCOME_UNKNOWN,
           "the outcome is unknown: an earlier attempt may have stored the batch, so it was not"
               + " stored again");
-
-  private static final long NO_OFFSET = -1;
 
   /** A slow comparison must not make the whole connection time out, which starts another epoch. */
   private static final long COMPARISON_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -64,7 +61,6 @@ public final class EpochGuard {
   private record ComparisonKey(Key producer, long oldestOffset, long newestOffset) {}
 
   private final RangeServices loop;
-  private final UpgradeWindow upgradeWindow;
   private final Set<Key> runningComparisons = new HashSet<>();
   private final LongAdder comparisonCount;
 
@@ -72,58 +68,59 @@ public final class EpochGuard {
   private final LruCache<ComparisonKey, RetainedBatchComparison> lateComparisons =
       new LruCache<>(OUTCOME_CACHE_BYTES, RetainedBatchComparison::estimateHeapBytes);
 
-  EpochGuard(AdapterContext context, UpgradeWindow upgradeWindow) {
-    this.upgradeWindow = upgradeWindow;
-    loop = context.localLoop();
+  EpochGuard(RangeServices loop) {
+    this.loop = loop;
     comparisonCount =
-        context.registerCounter(
-            "kafka_duplicate_searches",
-            "Comparisons of the first batch of a producer's epoch with its last stored batches.");
+        loop.context()
+            .environment()
+            .metrics()
+            .registerCounter(
+                "kafka_duplicate_searches",
+                "Comparisons of the first batch of a producer's epoch with its last stored"
+                    + " batches.");
   }
 
-  /** As {@link RangeLeaders#appendBatch}. */
+  /** As {@link LocalAppender#appendBatch}. */
   void appendBatch(
-      RangeId rangeId, BatchView batch, CompletedOffsets completed, AppendGroup listener, int tag) {
-    loop.leaders()
-        .appendBatch(rangeId, batch, new GuardedAppend(rangeId, batch, completed, listener), tag);
+      RangeId rangeId,
+      BatchView batch,
+      AppendOptions options,
+      CompletedOffsets completed,
+      KafkaAppendListener listener,
+      int tag) {
+    AppendOptions checked = options.withRecordCheck(RecordCheck.NEW_EPOCH);
+    var append =
+        new GuardedAppend(new Key(rangeId, batch.getProducerId()), checked, completed, listener);
+    loop.leaders().appendBatch(rangeId, batch, checked, append, tag);
   }
 
-  private final class GuardedAppend implements AppendListener {
+  private final class GuardedAppend extends ComparingListener {
     private final Key key;
+    private final AppendOptions options;
     private final CompletedOffsets completed;
-    private final AppendGroup listener;
-
-    /** Empty unless the batch starts its epoch. */
-    private final BatchView copy = new BatchView();
-
-    /** The base offset of the producer's newest batch that a finished comparison has covered. */
-    private long comparedOffset = NO_OFFSET;
-
     private boolean timedOut;
 
     GuardedAppend(
-        RangeId rangeId, BatchView batch, CompletedOffsets completed, AppendGroup listener) {
-      key = new Key(rangeId, batch.getProducerId());
+        Key key, AppendOptions options, CompletedOffsets completed, KafkaAppendListener listener) {
+      super(listener);
+      this.key = key;
+      this.options = options;
       this.completed = completed;
-      this.listener = listener;
-      if (batch.getBaseSequence() == 0) {
-        copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
-        batch.copyBytesTo(copy.getBuffer());
-      }
     }
 
     @Override
-    public boolean admitNewEpoch(int tag, LeaderRange range, RetainedBatches retained) {
+    public void onComparisonRequired(
+        int tag, LeaderRange range, BatchView batch, SequenceConflict conflict) {
+      RetainedBatches retained = conflict.retained();
       long newestOffset = retained.getNewestOffset();
-      // A delayed batch of the previous epoch may have been stored during the comparison.
-      if (newestOffset == comparedOffset
-          || newestOffset < completed.readEndOffset()
-          || RetainedBatchComparison.readFirstTimestamp(copy) > retained.maxTimestamp()) {
-        return true;
+      if (newestOffset < completed.readEndOffset()
+          || RetainedBatchComparison.readFirstTimestamp(batch) > retained.maxTimestamp()) {
+        applyOutcome(tag, batch, retained, Outcome.NO_COPY);
+        return;
       }
       if (newestOffset >= range.getCommitOffset() || runningComparisons.contains(key)) {
         requestRetry(tag, "an earlier batch is still pending");
-        return false;
+        return;
       }
       long[] offsets =
           Arrays.stream(retained.baseOffsets())
@@ -131,47 +128,12 @@ public final class EpochGuard {
               .toArray();
       var comparisonKey = new ComparisonKey(key, offsets[0], newestOffset);
       RetainedBatchComparison lateComparison = lateComparisons.findValue(comparisonKey);
-      Outcome lateOutcome = lateComparison == null ? null : lateComparison.findOutcome(copy);
+      Outcome lateOutcome = lateComparison == null ? null : lateComparison.findOutcome(batch);
       if (lateOutcome != null) {
-        return admitOutcome(tag, retained, lateOutcome);
+        applyOutcome(tag, batch, retained, lateOutcome);
+      } else {
+        startComparison(tag, range, batch.copyBatch(), retained, offsets, comparisonKey);
       }
-      startComparison(tag, range, retained, offsets, comparisonKey);
-      return false;
-    }
-
-    @Override
-    public SequenceStatus reviseSequenceStatus(
-        int tag,
-        LeaderRange range,
-        BatchView batch,
-        SequenceStatus status,
-        ProducerTable producers) {
-      return listener.reviseSequenceStatus(tag, range, batch, status, producers);
-    }
-
-    @Override
-    public boolean mayAwaitSegment(int tag) {
-      return listener.mayAwaitSegment(tag);
-    }
-
-    @Override
-    public BatchOrder getBatchOrder(int tag) {
-      return listener.getBatchOrder(tag);
-    }
-
-    @Override
-    public void onResendRequired(int tag, LeaderRange range) {
-      listener.onResendRequired(tag, range);
-    }
-
-    @Override
-    public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-      listener.onAppendCommitted(tag, baseOffset, range);
-    }
-
-    @Override
-    public void onAppendTime(int tag, long timeMillis) {
-      listener.onAppendTime(tag, timeMillis);
     }
 
     @Override
@@ -180,13 +142,14 @@ public final class EpochGuard {
           && runningComparisons.contains(key)) {
         requestRetry(tag, "the epoch's first batch is still pending");
       } else {
-        listener.onAppendFailed(tag, failure);
+        super.onAppendFailed(tag, failure);
       }
     }
 
     private void startComparison(
         int tag,
         LeaderRange range,
+        BatchView copy,
         RetainedBatches retained,
         long[] offsets,
         ComparisonKey comparisonKey) {
@@ -201,36 +164,25 @@ public final class EpochGuard {
                     requestRetry(tag, "the earlier batches are still being read");
                   });
       var comparison = new RetainedBatchComparison(copy, offsets);
-      loop.getEventLoop()
-          .execute(() ->
-              comparison.compareBatches(
-                  loop.reader(),
-                  range,
-                  result -> {
-                    timeout.cancel();
-                    handleComparison(tag, retained, comparisonKey, result.map(_ -> comparison));
-                  }));
+      Consumer<Result<Empty>> callback =
+          result -> {
+            timeout.cancel();
+            runningComparisons.remove(key);
+            if (timedOut) {
+              if (result.isSuccess()) {
+                lateComparisons.putValue(comparisonKey, comparison);
+              }
+            } else if (result.isFailure()) {
+              requestRetry(tag, result.getFailure().getMessage());
+            } else {
+              applyOutcome(tag, copy, retained, requireNonNull(comparison.findOutcome(copy)));
+            }
+          };
+      loop.getEventLoop().execute(() -> comparison.compareBatches(loop.reader(), range, callback));
     }
 
-    private void handleComparison(
-        int tag,
-        RetainedBatches retained,
-        ComparisonKey comparisonKey,
-        Result<RetainedBatchComparison> result) {
-      runningComparisons.remove(key);
-      if (timedOut) {
-        if (result.isSuccess()) {
-          lateComparisons.putValue(comparisonKey, result.getValue());
-        }
-      } else if (result.isFailure()) {
-        requestRetry(tag, result.getFailure().getMessage());
-      } else if (admitOutcome(tag, retained, requireNonNull(result.getValue().findOutcome(copy)))) {
-        loop.leaders().appendBatch(key.rangeId(), copy, this, tag);
-      }
-    }
-
-    /** Returns whether the batch may be stored, and otherwise reports its refusal. */
-    private boolean admitOutcome(int tag, RetainedBatches retained, Outcome outcome) {
+    /** The verdict lapses if a delayed batch of the previous epoch was stored in the meantime. */
+    private void applyOutcome(int tag, BatchView batch, RetainedBatches retained, Outcome outcome) {
       long newestOffset = retained.getNewestOffset();
       boolean isUnanswered = newestOffset >= completed.answeredEndOffset();
       boolean isRecent = retained.idleSeconds() < Range.MIN_PRODUCER_RETENTION_SECONDS;
@@ -238,24 +190,16 @@ public final class EpochGuard {
           switch (outcome) {
             case COPY -> true;
             case NO_COPY -> false;
-            // State without a timestamp may come from a broker of release 0.1.
-            case OLDER_THAN_RETAINED ->
-                isUnanswered
-                    && (upgradeWindow.isOpen() || (isRecent && !retained.hasMaxTimestamp()));
+            // State without a timestamp may be from release 0.1, which let batches overtake.
+            case OLDER_THAN_RETAINED -> isUnanswered && isRecent && !retained.hasMaxTimestamp();
             case RECORDS_REMOVED -> isUnanswered;
           };
       if (possibleDuplicate) {
         listener.onPossibleDuplicate(tag, newestOffset);
       } else {
-        comparedOffset = newestOffset;
+        AppendOptions admitted = options.withVerdict(newestOffset, /* isNewBatch= */ false);
+        loop.leaders().appendBatch(key.rangeId(), batch, admitted, this, tag);
       }
-      return !possibleDuplicate;
-    }
-
-    private void requestRetry(int tag, String reason) {
-      listener.onAppendFailed(
-          tag,
-          Failures.createOverloaded("cannot check the producer's new epoch yet: " + reason, 0));
     }
   }
 }

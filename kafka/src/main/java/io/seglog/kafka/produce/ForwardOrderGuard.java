@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * several producers share those, the delay ends once a forwarded batch is newer than a delayed one,
  * or at a time limit, and is not repeated while the forwarding lasts.
  */
-public final class ForwardOrderGuard {
+final class ForwardOrderGuard {
   /** A backlog has ended after this time without a commit, plus its age up to the maximum. */
   private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -36,7 +36,7 @@ public final class ForwardOrderGuard {
   private final Environment environment;
   private final Map<Key, Backlog> backlogsByKey = new HashMap<>();
 
-  public ForwardOrderGuard(Environment environment) {
+  ForwardOrderGuard(Environment environment) {
     this.environment = environment;
   }
 

@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
-import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -14,9 +13,10 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.BatchOrder;
+import java.util.BitSet;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.requests.ProduceResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a Produce request. Its result is confined to the loop of the connection. */
@@ -25,24 +25,26 @@ final class PartitionAppend {
       Failures.createOverloaded(
           "the batch must be sent again, because an earlier one may still be in flight", 0);
 
+  /** The size of an uncompressed record without a key, a value and headers. */
+  private static final int MIN_RECORD_BYTES = 7;
+
   private final PendingProduce produce;
   private final TopicSelector topic;
   private final PartitionProduceResponse response;
   private final long arrivalIndex;
+  private final int sizeBytes;
   private ByteBuf batch;
   private boolean copied;
   private @Nullable RangeId rangeId;
   private @Nullable BatchSequence sequence;
   private @Nullable SequenceTracker tracker;
-  private @Nullable CompletedOffsets completedOffsets;
   private @Nullable SubmittedAppends submission;
   private volatile boolean shardUnavailable;
   private BatchOrder order = BatchOrder.UNCHECKED;
-  private @Nullable SequenceReuse sequenceReuse;
+  private @Nullable DuplicateCheck duplicateCheck;
   private @Nullable Route resendRoute;
   private boolean reported;
   private boolean forwarded;
-  private boolean redirected;
   private @Nullable Failure failure;
 
   PartitionAppend(
@@ -55,6 +57,7 @@ final class PartitionAppend {
     this.produce = produce;
     this.topic = topic;
     this.batch = batch;
+    sizeBytes = batch.readableBytes();
     response = new PartitionProduceResponse().setIndex(partitionIndex);
   }
 
@@ -102,17 +105,13 @@ final class PartitionAppend {
     return forwarded;
   }
 
-  boolean isRedirected() {
-    return redirected;
-  }
-
   BatchOrder getOrder() {
     return order;
   }
 
   /** Returns null if the sequence identifies the records, or the batch has no producer id. */
-  @Nullable SequenceReuse getSequenceReuse() {
-    return sequenceReuse;
+  @Nullable DuplicateCheck getDuplicateCheck() {
+    return duplicateCheck;
   }
 
   /** Returns whether the range's leader must receive the batch again. */
@@ -145,8 +144,10 @@ final class PartitionAppend {
         // This is the batch's second submission, although the first was to another broker.
         order = tracker.recordSubmission(sequence);
       }
-      if (produce.isFromKafkaJs()) {
-        sequenceReuse =
+      if (sequence.epoch() > 0) {
+        duplicateCheck = tracker.getCompletedOffsets(sequence.producerId());
+      } else if (produce.isFromKafkaJs()) {
+        duplicateCheck =
             responder
                 .getFailedSends()
                 .recordSubmission(
@@ -155,14 +156,12 @@ final class PartitionAppend {
                     BatchDigest.computeDigest(createView()),
                     tracker.getFailedSendOffset());
       }
-      completedOffsets =
-          sequence.epoch() > 0 ? tracker.getCompletedOffsets(sequence.producerId()) : null;
     }
   }
 
   /** Records that the response fails the KafkaJS send of this batch. */
   void recordFailedSend(FailedSends failedSends) {
-    if (sequence == null || sequenceReuse == null) {
+    if (sequence == null || !(duplicateCheck instanceof SequenceReuse sequenceReuse)) {
       return;
     }
     failedSends.recordFailure(
@@ -203,16 +202,13 @@ final class PartitionAppend {
     BatchView view = createView();
     // A result can replace the batch before this method returns.
     ByteBuf copy = copied ? batch : null;
-    int loopIndex = owner.context().loopIndex();
-    if (completedOffsets != null) {
-      appendersByLoop
-          .apply(loopIndex)
-          .guard()
-          .appendBatch(range, view, completedOffsets, group, tag);
-    } else if (produce.isRetriedByBroker()) {
-      appendersByLoop.apply(loopIndex).forwarder().appendBatch(range, view, group, tag);
+    LoopAppenders appenders = appendersByLoop.apply(owner.context().loopIndex());
+    if (produce.isRetriedByBroker()) {
+      appenders.forwarder().appendBatch(range, view, group, tag);
     } else {
-      owner.leaders().appendBatch(range, view, group, tag);
+      appenders
+          .local()
+          .appendBatch(range, view, group.createOptions(tag), duplicateCheck, group, tag);
     }
     if (copy != null) {
       copy.release();
@@ -242,9 +238,7 @@ final class PartitionAppend {
 
   void reportForwardedCommit(ForwardedAppend result) {
     forwarded = true;
-    reportCommit(
-        result.hasBaseOffset() ? result.getBaseOffset() : ProduceResponse.INVALID_OFFSET,
-        result.hasStartOffset() ? result.getStartOffset() : ProduceResponse.INVALID_OFFSET);
+    reportCommit(result.getBaseOffset(), result.getStartOffset());
   }
 
   void reportPossibleDuplicate(long newestOffset) {
@@ -261,13 +255,6 @@ final class PartitionAppend {
     }
   }
 
-  void reportRedirect(Failure cause) {
-    if (!reported) {
-      redirected = true;
-      reportFailure(cause);
-    }
-  }
-
   /** Also ends this broker's retries of the batch. */
   void reportShardOutage(Failure cause) {
     shardUnavailable = true;
@@ -280,6 +267,17 @@ final class PartitionAppend {
       failure = cause;
       completeAppend();
     }
+  }
+
+  /**
+   * Names the records that violate a topic's rule, so that the producer blames no others. The limit
+   * keeps the response to a highly compressed batch in proportion to the request.
+   */
+  void describeInvalidRecords(Failure cause) {
+    BitSet.valueOf(cause.getInvalidRecordBitmap().asReadOnlyByteBuffer()).stream()
+        .limit(sizeBytes / MIN_RECORD_BYTES)
+        .mapToObj(index -> new BatchIndexAndErrorMessage().setBatchIndex(index))
+        .forEach(response.recordErrors()::add);
   }
 
   private void completeAppend() {

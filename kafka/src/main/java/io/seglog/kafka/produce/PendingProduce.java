@@ -37,8 +37,6 @@ final class PendingProduce {
   /** Limits the request timeout that this broker waits for on behalf of idempotent KafkaJS. */
   private static final int MAX_HELD_TIMEOUT_MILLIS = 35_000;
 
-  private static final int HOLD_MARGIN_MILLIS = 2000;
-
   /** Leaves a part of {@code request.memory.bytes} for the requests to existing topics. */
   private static final Threshold LARGE_RECREATION_WAIT = new Threshold(1 / 2.0, 1);
 
@@ -161,15 +159,6 @@ final class PendingProduce {
     return fromKafkaJs && idempotent;
   }
 
-  /**
-   * Returns whether a failure must fail the KafkaJS send. An idempotent producer would give the
-   * sequences of a failed send to other records, which a leader of an earlier release mistakes for
-   * a retry.
-   */
-  boolean needsFinalError() {
-    return fromKafkaJs && (!idempotent || context.getMembership().haveAllMembersCurrentProtocol());
-  }
-
   /** Returns for how long this broker may retry a batch that is submitted now. */
   long getRetryTimeoutNanos() {
     return expectsResponse()
@@ -220,7 +209,7 @@ final class PendingProduce {
   boolean mustRefuseBatch(ByteBuf batch) {
     if (!followsOutputClose
         || !expectsResponse()
-        || (responder.sendsToSeveralPartitions() && needsFinalError())) {
+        || (responder.sendsToSeveralPartitions() && fromKafkaJs)) {
       return false;
     }
     var view = new BatchView();
@@ -294,16 +283,7 @@ final class PendingProduce {
     if (recreationWaitReservation != null) {
       recreationWaitReservation.release();
     }
-    long holdNanos = computeHoldNanos();
-    if (holdNanos > 0) {
-      if (recreationWaitRefused) {
-        call.shrinkReservation(call.getDecodedBytes());
-      }
-      pendingStepCount++;
-      context.getEventLoop().schedule(holdNanos, this::completeStep);
-    } else {
-      responder.handleCompleteProduce();
-    }
+    responder.handleCompleteProduce();
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */
@@ -341,24 +321,6 @@ final class PendingProduce {
         outageProbe.probeShard(
             TopicId.generate(name, context.getEnvironment().random()),
             () -> slowAppends.forEach(append -> append.reportShardOutage(SHARD_TIMEOUT))));
-  }
-
-  /**
-   * Returns the delay of the response. During an upgrade, no error is safe for idempotent KafkaJS,
-   * but after its own timeout it repeats the request without a metadata refresh, and ignores the
-   * late response.
-   */
-  private long computeHoldNanos() {
-    boolean hasExpiredBatch =
-        fromKafkaJs
-            && idempotent
-            && getRemainingRetryNanos() <= 0
-            && appends.stream()
-                .map(PartitionAppend::getFailure)
-                .anyMatch(failure -> failure != null && Failures.isRetryable(failure));
-    return (hasExpiredBatch || recreationWaitRefused) && !needsFinalError()
-        ? getRemainingNanos(getHeldTimeoutMillis() + HOLD_MARGIN_MILLIS)
-        : 0;
   }
 
   private int getHeldTimeoutMillis() {

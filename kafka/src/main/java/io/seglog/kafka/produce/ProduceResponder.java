@@ -451,6 +451,7 @@ final class ProduceResponder {
     Failure failure = findFailure(append, hints);
     if (failure != null) {
       describeFailure(append.getResponse(), failure, selectError(append, failure), hints);
+      append.describeInvalidRecords(failure);
     } else if (sequence != null) {
       append.getTracker().recordAcknowledgement(sequence, append.getResponse().baseOffset());
     }
@@ -505,10 +506,7 @@ final class ProduceResponder {
     if (append.isResendRequested() && connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA) {
       error = SequenceTracker.UNCOUNTED_RETRY_ERROR;
     }
-    // Only a redirect makes KafkaJS connect to a leader of an earlier release.
-    if (error.exception() instanceof RetriableException
-        && !append.isRedirected()
-        && append.getProduce().needsFinalError()) {
+    if (error.exception() instanceof RetriableException && append.getProduce().isFromKafkaJs()) {
       error =
           Failures.isRetryable(failure)
               ? Errors.BROKER_NOT_AVAILABLE

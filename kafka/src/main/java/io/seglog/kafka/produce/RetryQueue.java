@@ -18,7 +18,8 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentPage;
-import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
+import io.seglog.replication.AppendOptions.GapPolicy;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class RetryQueue {
 
   private final AdapterContext context;
   private final AppendForwarder forwarder;
-  private final SequenceReuseGuard reuseGuard;
+  private final LocalAppender localAppender;
   private final SequenceAssigner sequenceAssigner;
   private final RangeId rangeId;
   private final NavigableMap<Long, RetriedAppend> waitingAppendsByIndex = new TreeMap<>();
@@ -93,12 +94,12 @@ final class RetryQueue {
   RetryQueue(
       AdapterContext context,
       AppendForwarder forwarder,
-      SequenceReuseGuard reuseGuard,
+      LocalAppender localAppender,
       SequenceAssigner sequenceAssigner,
       RangeId rangeId) {
     this.context = context;
     this.forwarder = forwarder;
-    this.reuseGuard = reuseGuard;
+    this.localAppender = localAppender;
     this.sequenceAssigner = sequenceAssigner;
     this.rangeId = rangeId;
     nextListNanos = context.getNanoTime();
@@ -110,7 +111,7 @@ final class RetryQueue {
       waitingAppendsByIndex.put(append.index, append);
     } else {
       inFlightCount++;
-      reuseGuard.appendBatch(rangeId, batch, append.reuse, append, tag);
+      append.appendLocally(batch);
     }
   }
 
@@ -175,9 +176,7 @@ final class RetryQueue {
   }
 
   private void assignSequences(List<RetriedAppend> appends) {
-    // A leader of an earlier release refuses the gaps between assigned sequences.
-    if (appends.stream().noneMatch(RetriedAppend::needsAssignment)
-        || !context.getMembership().haveAllMembersCurrentProtocol()) {
+    if (appends.stream().noneMatch(RetriedAppend::needsAssignment)) {
       return;
     }
     var usedSlots = new BitSet();
@@ -234,14 +233,15 @@ final class RetryQueue {
     }
   }
 
-  private final class RetriedAppend implements AppendListener {
+  private final class RetriedAppend implements KafkaAppendListener {
     private final long index = appendCount++;
     private final ByteBuf bytes;
     private final int tag;
     private final boolean isIdempotent;
     private final boolean isFromKafkaJs;
     private final int recordCount;
-    private final @Nullable SequenceReuse reuse;
+    private final AppendOptions initialOptions;
+    private final @Nullable DuplicateCheck duplicateCheck;
     private final long startNanos = context.getNanoTime();
     private final long timeoutNanos;
 
@@ -275,45 +275,26 @@ final class RetryQueue {
       isIdempotent = batch.getProducerId() != BatchView.NO_PRODUCER_ID;
       recordCount = batch.getRecordCount();
       isFromKafkaJs = group.isFromKafkaJs();
-      reuse = group.getSequenceReuse(tag);
+      initialOptions = group.createOptions(tag);
+      duplicateCheck = group.getDuplicateCheck(tag);
       timeoutNanos = group.getRetryTimeoutNanos();
     }
 
-    @Override
-    public boolean mayAwaitSegment(int tag) {
-      return group == null || group.mayAwaitSegment(tag);
-    }
-
-    @Override
-    public long getWriterKey(long producerId) {
-      long clientProducerId = assignment == null ? producerId : BatchView.NO_PRODUCER_ID;
-      return group == null ? clientProducerId : group.getWriterKey(clientProducerId);
-    }
-
-    @Override
-    public BatchOrder getBatchOrder(int tag) {
-      if (skipsGap || assignment != null) {
-        return BatchOrder.OLDEST;
-      }
-      return group == null ? BatchOrder.UNCHECKED : group.getBatchOrder(tag);
-    }
-
-    /** aiokafka does so. It never starts a new epoch, so a sequence error would be permanent. */
-    @Override
-    public boolean maySkipSequences(int tag) {
-      return getBatchOrder(tag) != BatchOrder.UNCHECKED;
+    void appendLocally(BatchView batch) {
+      localAppender.appendBatch(rangeId, batch, createOptions(), duplicateCheck, this, tag);
     }
 
     @Override
     public void onResendRequired(int tag, LeaderRange range) {
-      if (isFromKafkaJs) {
-        awaitPredecessor();
-        return;
-      }
-      if (followsWaitingBatch()) {
-        waitingAppendsByIndex.put(index, this);
+      handleResendRequest();
+    }
+
+    @Override
+    public void onPossibleDuplicate(int tag, long newestOffset) {
+      if (group == null) {
+        reportFailure(EpochGuard.POSSIBLE_DUPLICATE);
       } else {
-        requireNonNull(group).onResendRequired(tag, range);
+        group.onPossibleDuplicate(tag, newestOffset);
       }
       completeAttempt();
     }
@@ -394,15 +375,14 @@ final class RetryQueue {
       if (target == null) {
         var batch = new BatchView();
         batch.wrapBuffer(assignment == null ? bytes.copy() : assignment.createBatch(bytes), 0);
-        reuseGuard.appendBatch(rangeId, batch, reuse, this, tag);
+        appendLocally(batch);
       } else {
         forwarder.forwardBatch(
             target.getLeaderId(),
             rangeId,
             assignment == null ? bytes : assignment.createBatch(bytes),
-            group != null && group.expectsResponse(),
-            describeBatch(),
-            result -> handleResponse(target, result));
+            createRequest(),
+            this::handleResponse);
       }
     }
 
@@ -417,7 +397,7 @@ final class RetryQueue {
       if (!expired
           && current != null
           && !current.expectsResponse()
-          && (elapsedNanos >= DETACH_DELAY_NANOS || !mayAwaitSegment(tag))
+          && (elapsedNanos >= DETACH_DELAY_NANOS || !mayAwaitSegment())
           && forwarder.tryReserveBytes(bytes.capacity())) {
         group = null;
         current.onAppendFailed(tag, cause);
@@ -427,17 +407,24 @@ final class RetryQueue {
       }
     }
 
-    private ForwardAppend.Builder describeBatch() {
+    private boolean mayAwaitSegment() {
+      return group == null || group.mayAwaitSegment(tag);
+    }
+
+    /** aiokafka skips sequences, and never starts a new epoch, so an error would be permanent. */
+    private AppendOptions createOptions() {
+      BatchOrder order =
+          skipsGap || assignment != null ? BatchOrder.OLDEST : initialOptions.order();
+      return initialOptions.withOrder(order, GapPolicy.ALLOW).withSegmentWait(mayAwaitSegment());
+    }
+
+    private ForwardAppend createRequest() {
       ForwardAppend.Builder request =
-          AppendForwarder.describeSequenceReuse(reuse)
-              .setIsOldest(skipsGap || assignment != null)
-              .setHasAssignedProducer(assignment != null);
+          ForwardedBatch.createRequest(rangeId, createOptions(), duplicateCheck);
       if (group != null && !group.expectsResponse()) {
-        request
-            .setWriterKey(group.getWriterKey(BatchView.NO_PRODUCER_ID))
-            .setMaxAgeNanos(context.getNanoTime() - group.getNotBeforeNanos());
+        request.setMaxAgeNanos(context.getNanoTime() - group.getNotBeforeNanos());
       }
-      return request;
+      return request.build();
     }
 
     /** Returns whether a leader recognizes a retry of the batch. */
@@ -447,37 +434,46 @@ final class RetryQueue {
 
     /** An overloaded leader recovers without its shard, and a batch with acks=0 is never resent. */
     private boolean mayAwaitRetry(Failure cause) {
-      return mayAwaitSegment(tag)
+      return mayAwaitSegment()
           || (cause.getCode() == ErrorCode.OVERLOADED && !requireNonNull(group).expectsResponse());
     }
 
-    private void handleResponse(Route target, Result<ForwardedAppend> result) {
+    private void handleResponse(Result<ForwardedAppend> result) {
       if (result.isFailure()) {
-        Failure failure = result.getFailure();
-        if (isFromKafkaJs && isSequenceGap(failure) && !skipsGap) {
-          awaitPredecessor();
-        } else if (needsDirectConnection(failure) && !followsWaitingBatch()) {
-          reportRedirect(
-              failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(target).build());
-          completeAttempt();
-        } else {
-          handleFailure(failure, /* isLocal= */ false);
-        }
+        handleFailure(result.getFailure(), /* isLocal= */ false);
         return;
       }
       ForwardedAppend response = result.getValue();
-      if (response.hasUncommittedEpoch()) {
-        if (response.hasAppendTimeMillis()) {
-          onAppendTime(tag, response.getAppendTimeMillis());
-        }
-        awaitSeal(
-            new UncommittedBatch(response.getUncommittedEpoch(), response.getBaseOffset()),
-            /* isLocal= */ false);
-      } else {
-        recordCommit();
-        reportCommit(response);
-        completeAttempt();
+      if (response.hasAppendTimeMillis()) {
+        onAppendTime(tag, response.getAppendTimeMillis());
       }
+      switch (response.getOutcomeCase()) {
+        case UNCOMMITTED_EPOCH ->
+            awaitSeal(
+                new UncommittedBatch(response.getUncommittedEpoch(), response.getBaseOffset()),
+                /* isLocal= */ false);
+        case REQUIRES_RESEND -> handleResendRequest();
+        case POSSIBLE_ORIGINAL_OFFSET ->
+            onPossibleDuplicate(tag, response.getPossibleOriginalOffset());
+        case OUTCOME_NOT_SET -> {
+          recordCommit();
+          reportCommit(response);
+          completeAttempt();
+        }
+      }
+    }
+
+    private void handleResendRequest() {
+      if (isFromKafkaJs || group == null) {
+        awaitPredecessor();
+        return;
+      }
+      if (followsWaitingBatch()) {
+        waitingAppendsByIndex.put(index, this);
+      } else {
+        group.requestResend(tag);
+      }
+      completeAttempt();
     }
 
     /** The leader recognizes the retry of an idempotent batch, which therefore need not wait. */
@@ -520,7 +516,7 @@ final class RetryQueue {
       boolean mayRetry =
           Failures.isRetryable(failure)
               ? hasSequence() || isFromKafkaJs || !Failures.isOutcomeUnknown(failure)
-              : needsDirectConnection(failure) && followsWaitingBatch();
+              : isSequenceGap(failure) && followsWaitingBatch();
       if (mayRetry) {
         waitingAppendsByIndex.put(index, this);
       } else if (group != null && failure.getCode() == ErrorCode.UNKNOWN_TOPIC) {
@@ -535,14 +531,6 @@ final class RetryQueue {
       return waitingAppendsByIndex.lowerKey(index) != null;
     }
 
-    private void reportRedirect(Failure failure) {
-      if (group != null && group.expectsResponse()) {
-        group.onRedirectRequired(tag, failure);
-      } else {
-        reportFailure(failure);
-      }
-    }
-
     private void reportFailure(Failure failure) {
       if (group == null || !group.expectsResponse()) {
         forwarder.logDroppedBatch(rangeId, failure);
@@ -553,14 +541,6 @@ final class RetryQueue {
         group.onAppendFailed(tag, failure);
       }
     }
-  }
-
-  /**
-   * A leader of release 0.1 takes no forwarded batch, one of 0.2 reports no offset for it, and none
-   * can request a resend of it.
-   */
-  private static boolean needsDirectConnection(Failure failure) {
-    return failure.getCode() == ErrorCode.UNSUPPORTED || isSequenceGap(failure);
   }
 
   private static boolean isSequenceGap(Failure failure) {

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeReader;
+import io.seglog.replication.producer.RetainedBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -90,10 +91,13 @@ final class ReusedSequenceComparison {
 
   /**
    * Returns whether the batch is certainly newer than those that its producer has stored. If {@code
-   * maxTimestamp} of the producer state is empty, the readable retained batches decide.
+   * retained} has no maximum timestamp, its readable batches decide.
    */
-  boolean isNewerThan(OptionalLong maxTimestamp) {
-    return timestamp > maxTimestamp.orElse(maxReadTimestamp.orElse(Long.MAX_VALUE));
+  boolean isNewerThan(RetainedBatches retained) {
+    return timestamp
+        > (retained.hasMaxTimestamp()
+            ? retained.maxTimestamp()
+            : maxReadTimestamp.orElse(Long.MAX_VALUE));
   }
 
   /** Returns the known batches from the overlapped one on, unless the outcome is EQUAL. */

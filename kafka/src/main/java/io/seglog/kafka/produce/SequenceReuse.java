@@ -13,6 +13,7 @@ import io.seglog.protocol.message.ForwardAppend.Repetition;
  *     the connection, or {@link #NO_OFFSET}. The producer does not retry that batch.
  */
 record SequenceReuse(
-    BatchDigest digest, boolean followsFailedSend, Repetition repetition, long failedSendOffset) {
+    BatchDigest digest, boolean followsFailedSend, Repetition repetition, long failedSendOffset)
+    implements DuplicateCheck {
   static final long NO_OFFSET = -1;
 }

@@ -1,6 +1,5 @@
 package io.seglog.kafka.produce;
 
-import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.produce.ReusedSequenceComparison.Outcome;
 import io.seglog.metadata.state.Range;
@@ -11,17 +10,18 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardAppend.Repetition;
-import io.seglog.replication.AppendListener;
-import io.seglog.replication.BatchOrder;
+import io.seglog.replication.AppendOptions;
+import io.seglog.replication.AppendOptions.RecordCheck;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.producer.ProducerTable;
-import io.seglog.replication.producer.SequenceStatus;
+import io.seglog.replication.producer.SequenceConflict;
 import io.seglog.runtime.limits.LruCache;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * stored. KafkaJS ignores the response to an attempt that has timed out, so no refusal proves that
  * the attempts of a send have ended.
  */
-public final class SequenceReuseGuard {
+final class SequenceReuseGuard {
   /** {@link ProduceResponder} reports it as {@link EpochGuard#POSSIBLE_DUPLICATE}. */
   private static final Failure POSSIBLE_COPY =
       Failures.create(ErrorCode.DUPLICATE_SEQUENCE, "an earlier attempt may have stored the batch");
@@ -51,6 +51,13 @@ public final class SequenceReuseGuard {
   private static final int DISPLACED_CACHE_BYTES = 1 << 20;
   private static final int COMMITTED_CACHE_BYTES = 4 << 20;
   private static final int BYTES_PER_DIGEST = 256;
+
+  /** What a batch with a repeated sequence is. */
+  private enum Identity {
+    RETRY,
+    NEW_BATCH,
+    UNKNOWN
+  }
 
   private record Key(RangeId rangeId, long producerId) {}
 
@@ -67,23 +74,21 @@ public final class SequenceReuseGuard {
   private final LruCache<Key, List<CommittedBatch>> committedBatchesByProducer =
       new LruCache<>(COMMITTED_CACHE_BYTES, batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
 
-  public SequenceReuseGuard(RangeServices loop) {
+  SequenceReuseGuard(RangeServices loop) {
     this.loop = loop;
   }
 
-  /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */
+  /** As {@link LocalAppender#appendBatch}. */
   void appendBatch(
       RangeId rangeId,
       BatchView batch,
-      @Nullable SequenceReuse reuse,
-      AppendListener listener,
+      AppendOptions options,
+      SequenceReuse reuse,
+      KafkaAppendListener listener,
       int tag) {
-    AppendListener guarded =
-        reuse == null
-            ? listener
-            : new GuardedAppend(
-                new Key(rangeId, batch.getProducerId()), batch.getBaseTimestamp(), reuse, listener);
-    loop.leaders().appendBatch(rangeId, batch, guarded, tag);
+    var key = new Key(rangeId, batch.getProducerId());
+    new GuardedAppend(key, batch.getBaseTimestamp(), options, reuse, listener)
+        .submitBatch(tag, batch);
   }
 
   private List<CommittedBatch> listCommittedBatches(Key key) {
@@ -131,19 +136,15 @@ public final class SequenceReuseGuard {
     }
   }
 
-  private static long findNewestOffset(long[] offsets) {
-    return offsets.length == 0 ? SequenceReuse.NO_OFFSET : offsets[offsets.length - 1];
-  }
-
   private long getNanoTime() {
     return loop.context().environment().clock().getNanoTime();
   }
 
-  private final class GuardedAppend implements AppendListener {
+  private final class GuardedAppend extends ComparingListener {
     private final Key key;
     private final long baseTimestamp;
     private final SequenceReuse reuse;
-    private final AppendListener listener;
+    private final AppendOptions options;
 
     /** The base offset of the producer's newest batch when {@link #comparison} was started. */
     private long comparedOffset;
@@ -154,107 +155,63 @@ public final class SequenceReuseGuard {
     /** The digest of this batch, if its admission has added that to the displaced ones. */
     private @Nullable BatchDigest admittedDigest;
 
-    GuardedAppend(Key key, long baseTimestamp, SequenceReuse reuse, AppendListener listener) {
+    GuardedAppend(
+        Key key,
+        long baseTimestamp,
+        AppendOptions options,
+        SequenceReuse reuse,
+        KafkaAppendListener listener) {
+      super(listener);
       this.baseTimestamp = baseTimestamp;
       this.key = key;
+      this.options = options;
       this.reuse = reuse;
-      this.listener = listener;
+    }
+
+    /** A displaced batch may be a copy under any sequence. */
+    void submitBatch(int tag, BatchView batch) {
+      RecordCheck check =
+          equalsDisplacedBatch(key, reuse.digest())
+              ? RecordCheck.EVERY_BATCH
+              : RecordCheck.REPEATED_SEQUENCE;
+      loop.leaders().appendBatch(key.rangeId(), batch, options.withRecordCheck(check), this, tag);
     }
 
     @Override
-    public @Nullable SequenceStatus reviseSequenceStatus(
-        int tag,
-        LeaderRange range,
-        BatchView batch,
-        SequenceStatus status,
-        ProducerTable producers) {
-      // A batch that waits for a new segment is checked again.
+    public void onComparisonRequired(
+        int tag, LeaderRange range, BatchView batch, SequenceConflict conflict) {
+      // The verdict of an admitted batch can lapse while it waits for a new segment.
       revokeAdmission();
-      if (!producers.repeatsSequence(batch)) {
-        return equalsDisplacedBatch(key, reuse.digest()) ? refuseBatch(tag) : status;
-      }
-      long[] offsets = producers.listRetainedOffsets(key.producerId());
-      long newestOffset = findNewestOffset(offsets);
-      if (newestOffset >= range.getCommitOffset()) {
+      long newestOffset = conflict.retained().getNewestOffset();
+      if (!conflict.repeatsSequence()) {
+        if (equalsDisplacedBatch(key, reuse.digest())) {
+          listener.onAppendFailed(tag, POSSIBLE_COPY);
+        } else {
+          submitBatch(tag, batch);
+        }
+      } else if (newestOffset >= range.getCommitOffset()) {
         requestRetry(tag, "an earlier batch is still pending");
-        return null;
+      } else if (comparison == null || newestOffset != comparedOffset) {
+        // A delayed batch may have been stored during the last comparison.
+        startComparison(tag, range, batch.copyBatch(), conflict);
+      } else {
+        Identity identity = identifyBatch(range, batch, conflict, comparison);
+        if (identity == Identity.UNKNOWN) {
+          listener.onAppendFailed(tag, POSSIBLE_COPY);
+          return;
+        }
+        AppendOptions decided =
+            options
+                .withRecordCheck(RecordCheck.EVERY_BATCH)
+                .withVerdict(newestOffset, identity == Identity.NEW_BATCH);
+        loop.leaders().appendBatch(key.rangeId(), batch, decided, this, tag);
       }
-      long overlappedOffset =
-          producers.findOverlappedOffset(batch).orElse(ReusedSequenceComparison.NOT_RETAINED);
-      // A delayed batch may have been stored during the comparison.
-      if (comparison == null || newestOffset != comparedOffset) {
-        startComparison(tag, range, batch, offsets, overlappedOffset);
-        return null;
-      }
-      boolean displacesNewest = overlappedOffset == newestOffset;
-      boolean isEqual = comparison.getOutcome() == Outcome.EQUAL && status == SequenceStatus.RETRY;
-      // The batch of a failed send can stand for a new send only while it ends the range.
-      boolean mayBeNewSend =
-          reuse.repetition() != Repetition.NO_REPETITION
-              && displacesNewest
-              && (comparison.displacesRemovedBatch()
-                  || range.getCommitOffset() > newestOffset + batch.getRecordCount());
-      if (isEqual && !mayBeNewSend) {
-        return status;
-      }
-      if (equalsDisplacedBatch(key, reuse.digest())) {
-        return refuseBatch(tag);
-      }
-      if (isEqual) {
-        // The producer may have ignored the first error. Refusing every repetition would stop it.
-        return reuse.repetition() == Repetition.OF_REFUSED_REPETITION
-            ? SequenceStatus.NEXT
-            : refuseBatch(tag);
-      }
-      if (displacesNewest && newestOffset == reuse.failedSendOffset()) {
-        // The producer has stored nothing since a send that it does not retry.
-        return SequenceStatus.NEXT;
-      }
-      boolean isNewer = comparison.isNewerThan(producers.findMaxTimestamp(key.producerId()));
-      return admitBatch(comparison, displacesNewest, isNewer)
-          ? SequenceStatus.NEXT
-          : refuseBatch(tag);
-    }
-
-    @Override
-    public long getWriterKey(long producerId) {
-      return listener.getWriterKey(producerId);
-    }
-
-    @Override
-    public boolean mayAwaitSegment(int tag) {
-      return listener.mayAwaitSegment(tag);
-    }
-
-    @Override
-    public BatchOrder getBatchOrder(int tag) {
-      return listener.getBatchOrder(tag);
-    }
-
-    @Override
-    public boolean maySkipSequences(int tag) {
-      return listener.maySkipSequences(tag);
-    }
-
-    @Override
-    public void onResendRequired(int tag, LeaderRange range) {
-      listener.onResendRequired(tag, range);
-    }
-
-    @Override
-    public void onAppendTime(int tag, long timeMillis) {
-      listener.onAppendTime(tag, timeMillis);
     }
 
     @Override
     public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
       addCommittedBatch(key, new CommittedBatch(baseOffset, reuse.digest(), baseTimestamp));
-      listener.onAppendCommitted(tag, baseOffset, range);
-    }
-
-    @Override
-    public void onAppendUncommitted(int tag, int epoch, long baseOffset, Failure failure) {
-      listener.onAppendUncommitted(tag, epoch, baseOffset, failure);
+      super.onAppendCommitted(tag, baseOffset, range);
     }
 
     @Override
@@ -262,7 +219,42 @@ public final class SequenceReuseGuard {
       if (!Failures.isOutcomeUnknown(failure)) {
         revokeAdmission();
       }
-      listener.onAppendFailed(tag, failure);
+      super.onAppendFailed(tag, failure);
+    }
+
+    private Identity identifyBatch(
+        LeaderRange range,
+        BatchView batch,
+        SequenceConflict conflict,
+        ReusedSequenceComparison comparison) {
+      long newestOffset = conflict.retained().getNewestOffset();
+      boolean displacesNewest = conflict.overlappedOffset().equals(OptionalLong.of(newestOffset));
+      boolean isEqual = comparison.getOutcome() == Outcome.EQUAL && conflict.isRetry();
+      // The batch of a failed send can stand for a new send only while it ends the range.
+      boolean mayBeNewSend =
+          reuse.repetition() != Repetition.NO_REPETITION
+              && displacesNewest
+              && (comparison.displacesRemovedBatch()
+                  || range.getCommitOffset() > newestOffset + batch.getRecordCount());
+      if (isEqual && !mayBeNewSend) {
+        return Identity.RETRY;
+      }
+      if (equalsDisplacedBatch(key, reuse.digest())) {
+        return Identity.UNKNOWN;
+      }
+      if (isEqual) {
+        // The producer may have ignored the first error. Refusing every repetition would stop it.
+        return reuse.repetition() == Repetition.OF_REFUSED_REPETITION
+            ? Identity.NEW_BATCH
+            : Identity.UNKNOWN;
+      }
+      if (displacesNewest && newestOffset == reuse.failedSendOffset()) {
+        // The producer has stored nothing since a send that it does not retry.
+        return Identity.NEW_BATCH;
+      }
+      return admitBatch(comparison, displacesNewest, comparison.isNewerThan(conflict.retained()))
+          ? Identity.NEW_BATCH
+          : Identity.UNKNOWN;
     }
 
     /** Returns whether a repeated sequence must be stored, and adds the digests for its retries. */
@@ -293,10 +285,7 @@ public final class SequenceReuseGuard {
     }
 
     private void startComparison(
-        int tag, LeaderRange range, BatchView batch, long[] offsets, long overlappedOffset) {
-      var copy = new BatchView();
-      copy.wrapBuffer(Unpooled.buffer(batch.getSizeBytes()), 0);
-      batch.copyBytesTo(copy.getBuffer());
+        int tag, LeaderRange range, BatchView copy, SequenceConflict conflict) {
       var started =
           new ReusedSequenceComparison(
               loop.reader(),
@@ -304,29 +293,19 @@ public final class SequenceReuseGuard {
               copy,
               reuse.digest(),
               listCommittedBatches(key),
-              offsets,
-              overlappedOffset);
+              conflict.retained().baseOffsets(),
+              conflict.overlappedOffset().orElse(ReusedSequenceComparison.NOT_RETAINED));
       Consumer<Result<Outcome>> callback =
           result -> {
             if (result.isFailure()) {
               requestRetry(tag, result.getFailure().getMessage());
               return;
             }
-            comparedOffset = findNewestOffset(offsets);
+            comparedOffset = conflict.retained().getNewestOffset();
             comparison = started;
-            loop.leaders().appendBatch(key.rangeId(), copy, this, tag);
+            submitBatch(tag, copy);
           };
       loop.getEventLoop().execute(() -> started.compareBatches(callback));
-    }
-
-    private @Nullable SequenceStatus refuseBatch(int tag) {
-      listener.onAppendFailed(tag, POSSIBLE_COPY);
-      return null;
-    }
-
-    private void requestRetry(int tag, String reason) {
-      listener.onAppendFailed(
-          tag, Failures.createOverloaded("cannot check the repeated sequence yet: " + reason, 0));
     }
   }
 }

@@ -19,7 +19,7 @@ final class SequenceTracker {
    * The producer was sent the results of its batches below {@code answeredEndOffset}, and has
    * certainly read those below {@code readEndOffset}.
    */
-  record CompletedOffsets(long answeredEndOffset, long readEndOffset) {}
+  record CompletedOffsets(long answeredEndOffset, long readEndOffset) implements DuplicateCheck {}
 
   /**
    * librdkafka does not count this error against {@code retries}. A batch that uses them up leaves

@@ -13,7 +13,6 @@ import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.ProducerUsage;
-import io.seglog.replication.producer.SequenceStatus;
 import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.storage.SegmentStore;
 import java.util.NavigableMap;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * producers.
  */
 final class AppendAdmission {
-  private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
+  static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
   private static final int CAPACITY_RETRY_DELAY_MILLIS = 1000;
 
   /** A stored replica takes about 400 bytes, so at this limit replicas add 40% to range state. */
@@ -93,14 +92,9 @@ final class AppendAdmission {
   @Nullable Failure checkBatch(
       LeaderRange range,
       BatchView batch,
-      SequenceStatus status,
+      boolean addsProducer,
       ProducerTable producers,
       int maxBatchBytes) {
-    if (status != SequenceStatus.NEXT
-        && status != SequenceStatus.NEW_PRODUCER
-        && status != SequenceStatus.NEW_EPOCH) {
-      return describeSequenceFailure(batch, status);
-    }
     if (batch.getSizeBytes() > maxBatchBytes) {
       return Failures.create(
           ErrorCode.BATCH_TOO_LARGE,
@@ -121,7 +115,7 @@ final class AppendAdmission {
     if (pipeline.isOverloaded()) {
       return createOverloadFailure("too many bytes await replication");
     }
-    return status == SequenceStatus.NEW_PRODUCER ? admitProducer(producers) : null;
+    return addsProducer ? admitProducer(producers) : null;
   }
 
   /**
@@ -237,25 +231,11 @@ final class AppendAdmission {
     return null;
   }
 
-  private Failure describeSequenceFailure(BatchView batch, SequenceStatus status) {
-    String prefix =
-        "producerId=%d, epoch=%d, sequence=%d: "
-            .formatted(batch.getProducerId(), batch.getProducerEpoch(), batch.getBaseSequence());
-    return switch (status) {
-      case OLD_RETRY ->
-          Failures.create(ErrorCode.DUPLICATE_SEQUENCE, prefix + "the batch was stored earlier");
-      case OUT_OF_ORDER ->
-          Failures.create(
-              ErrorCode.OUT_OF_ORDER_SEQUENCE, prefix + "the sequence is not the next one");
-      case UNKNOWN_PRODUCER ->
-          Failures.create(
-              ErrorCode.UNKNOWN_PRODUCER, prefix + "the range has no state for the producer");
-      case STALE_EPOCH ->
-          Failures.create(ErrorCode.STALE_EPOCH, prefix + "the producer has a newer epoch");
-      case WINDOW_FULL -> createOverloadFailure(prefix + "five earlier batches are not committed");
-      case NEXT, NEW_PRODUCER, NEW_EPOCH, RETRY ->
-          throw new AssertionError("status=" + status + " is not a failure");
-    };
+  /** Counts {@code failure}, a refusal by {@link SequenceValidator}, if it is an overload. */
+  void countRefusal(Failure failure) {
+    if (failure.getCode() == ErrorCode.OVERLOADED) {
+      overloadCount.increment();
+    }
   }
 
   private Failure createOverloadFailure(String message) {

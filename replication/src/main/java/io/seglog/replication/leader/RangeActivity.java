@@ -2,7 +2,7 @@ package io.seglog.replication.leader;
 
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Route;
-import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
 import io.seglog.replication.RangeLoad;
 import java.util.concurrent.TimeUnit;
 
@@ -38,8 +38,8 @@ final class RangeActivity {
     sampleNanos = nowNanos;
   }
 
-  void recordWriter(long producerId, AppendListener listener) {
-    writers.addBatch(producerId, listener);
+  void recordWriter(AppendOptions options) {
+    writers.addBatch(options.writerKey(), options.isClientNearby());
   }
 
   void recordCommit(int sizeBytes) {

@@ -5,6 +5,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.peer.Ticker;
 import java.util.ArrayDeque;
@@ -20,12 +21,14 @@ final class WaitQueue {
   private static final int DELAY_TICKS = 10;
 
   /** A copy of an append. Whoever removes it from the queue must release it. */
-  private record QueuedAppend(ByteBuf bytes, AppendListener listener, int tag) {}
+  private record QueuedAppend(
+      ByteBuf bytes, AppendOptions options, AppendListener listener, int tag) {}
 
   private final LeaderContext context;
   private final Deque<QueuedAppend> appends = new ArrayDeque<>(0);
   private final Queue<Consumer<Result<LeaderRange>>> loadCallbacks = new ArrayDeque<>(0);
   private long startTick;
+  private boolean transferring;
 
   WaitQueue(LeaderContext context) {
     this.context = context;
@@ -39,6 +42,11 @@ final class WaitQueue {
     return !appends.isEmpty();
   }
 
+  /** Returns whether the caller is a listener that {@link #transferAppend} has called. */
+  boolean isTransferring() {
+    return transferring;
+  }
+
   /** Returns whether no request has left the queue for too long. */
   boolean isExpired() {
     return getWaitTicks() >= TIMEOUT_TICKS;
@@ -48,7 +56,7 @@ final class WaitQueue {
     startTick = context.getTick();
   }
 
-  void addAppend(BatchView batch, AppendListener listener, int tag) {
+  void addAppend(BatchView batch, AppendOptions options, AppendListener listener, int tag) {
     int sizeBytes = batch.getSizeBytes();
     Failure refusal =
         context.admission().reserveQueuedBytes(sizeBytes, getWaitTicks() >= DELAY_TICKS);
@@ -59,7 +67,12 @@ final class WaitQueue {
     ByteBuf bytes = context.getLoop().environment().allocator().buffer(sizeBytes);
     batch.copyBytesTo(bytes);
     startWaiting();
-    appends.add(new QueuedAppend(bytes, listener, tag));
+    var append = new QueuedAppend(bytes, options, listener, tag);
+    if (options.verdict() == null) {
+      appends.addLast(append);
+    } else {
+      appends.addFirst(append);
+    }
   }
 
   void addLoad(Consumer<Result<LeaderRange>> callback) {
@@ -73,7 +86,10 @@ final class WaitQueue {
     QueuedAppend append = appends.remove();
     var batch = new BatchView();
     batch.wrapBuffer(append.bytes(), 0);
-    if (!segment.tryAppend(batch, append.listener(), append.tag())) {
+    transferring = true;
+    boolean isTaken = segment.tryAppend(batch, append.options(), append.listener(), append.tag());
+    transferring = false;
+    if (!isTaken) {
       appends.addFirst(append);
       return false;
     }

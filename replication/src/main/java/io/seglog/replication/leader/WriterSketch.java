@@ -3,7 +3,6 @@ package io.seglog.replication.leader;
 import static io.seglog.replication.WriterSummary.NO_WRITER;
 
 import io.seglog.protocol.Hashes;
-import io.seglog.replication.AppendListener;
 import io.seglog.replication.WriterSummary;
 
 /**
@@ -31,9 +30,9 @@ final class WriterSketch {
   private int remainingTurnCount;
   private boolean nearby;
 
-  void addBatch(long producerId, AppendListener listener) {
+  void addBatch(long writerKey, boolean isClientNearby) {
     batchCount++;
-    long writer = hashWriter(listener.getWriterKey(producerId));
+    long writer = hashWriter(writerKey);
     if (writer == lastWriter) {
       return;
     }
@@ -52,7 +51,7 @@ final class WriterSketch {
     }
     int expectedWriterCount = (int) Math.min(MAX_WRITER_COUNT, Long.MAX_VALUE / writer);
     remainingTurnCount = MAX_MISSED_INTERVAL_COUNT * (2 + expectedWriterCount);
-    nearby = listener.isClientNearby();
+    nearby = isClientNearby;
     if (minWriterTurnCount < CONFIRMING_TURN_COUNT
         && ++minWriterTurnCount == CONFIRMING_TURN_COUNT) {
       confirmedMinWriter = writer;

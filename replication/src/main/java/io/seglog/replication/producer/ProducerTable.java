@@ -174,29 +174,23 @@ public final class ProducerTable {
     return getBaseOffset(entry, findBatchIndex(entry, batch));
   }
 
-  /** Returns the base offsets of the retained batches of a known producer, oldest first. */
-  public long[] listRetainedOffsets(long producerId) {
+  /** As {@link RetainedBatches#getNewestOffset}. */
+  public long getNewestOffset(long producerId) {
     int entry = findEntry(producerId);
-    var offsets = new long[getBatchCount(entry)];
-    Arrays.setAll(offsets, index -> getBaseOffset(entry, offsets.length - 1 - index));
-    return offsets;
+    return entry == NO_ENTRY || getBatchCount(entry) == 0
+        ? RetainedBatches.NO_OFFSET
+        : getBaseOffset(entry, 0);
   }
 
-  /** Returns {@link RetainedBatches#maxTimestamp} of a known producer, unless it is unknown. */
-  public OptionalLong findMaxTimestamp(long producerId) {
-    long timestamp = getMaxTimestamp(findEntry(producerId));
-    return timestamp == RetainedBatches.UNKNOWN_TIMESTAMP
-        ? OptionalLong.empty()
-        : OptionalLong.of(timestamp);
-  }
-
-  /** Requires a known producer that has a retained batch. */
   public RetainedBatches describeRetainedBatches(long producerId, int nowSeconds) {
     int entry = findEntry(producerId);
+    if (entry == NO_ENTRY) {
+      return new RetainedBatches(new long[0], 0, RetainedBatches.UNKNOWN_TIMESTAMP);
+    }
+    var offsets = new long[getBatchCount(entry)];
+    Arrays.setAll(offsets, index -> getBaseOffset(entry, offsets.length - 1 - index));
     return new RetainedBatches(
-        listRetainedOffsets(producerId),
-        nowSeconds - getAppendSeconds(entry),
-        getMaxTimestamp(entry));
+        offsets, nowSeconds - getAppendSeconds(entry), getMaxTimestamp(entry));
   }
 
   /** Records a batch that has its offset. */

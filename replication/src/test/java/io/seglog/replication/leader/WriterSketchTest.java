@@ -2,24 +2,12 @@ package io.seglog.replication.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.protocol.message.Failure;
-import io.seglog.replication.AppendListener;
-import io.seglog.replication.LeaderRange;
 import io.seglog.replication.WriterSummary;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 
 class WriterSketchTest {
-  private static final AppendListener LISTENER =
-      new AppendListener() {
-        @Override
-        public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {}
-
-        @Override
-        public void onAppendFailed(int tag, Failure failure) {}
-      };
-
   private final RandomGenerator random = new SplittableRandom(1);
 
   @Test
@@ -44,7 +32,9 @@ class WriterSketchTest {
   }
 
   private WriterSummary addBatches(WriterSketch sketch, long firstId, long endId, int batchCount) {
-    random.longs(batchCount, firstId, endId).forEach(id -> sketch.addBatch(1 + id, LISTENER));
+    random
+        .longs(batchCount, firstId, endId)
+        .forEach(id -> sketch.addBatch(1 + id, /* isClientNearby= */ false));
     return sketch.createSummary();
   }
 }

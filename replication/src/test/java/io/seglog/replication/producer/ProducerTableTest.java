@@ -1,12 +1,10 @@
 package io.seglog.replication.producer;
 
+import static io.seglog.replication.testing.BatchHeaders.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.seglog.metadata.operation.OperationValidator;
-import io.seglog.protocol.BatchView;
 import io.seglog.protocol.message.ProducerSnapshot;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.record.RecordCursor;
@@ -149,14 +147,5 @@ final class ProducerTableTest {
         ProducerSnapshots.restoreTable(
             RangeState.newBuilder().setProducerState(snapshot.toByteString()).build(), 0));
     return target;
-  }
-
-  private static BatchView createBatch(
-      long producerId, int epoch, int sequence, int recordCount, long baseOffset) {
-    ByteBuf header = Unpooled.buffer().writeLong(baseOffset).writeZero(35);
-    header.writeLong(producerId).writeShort(epoch).writeInt(sequence).writeInt(recordCount);
-    var batch = new BatchView();
-    batch.wrapBuffer(header, 0);
-    return batch;
   }
 }

@@ -22,6 +22,7 @@ import io.seglog.protocol.message.FenceResponse;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
@@ -210,7 +211,13 @@ public final class TestBroker {
     context
         .environment()
         .eventLoop()
-        .execute(() -> leaders.appendBatch(rangeId, batch, listener, 0));
+        .execute(() ->
+            leaders.appendBatch(
+                rangeId,
+                batch,
+                AppendOptions.ofWriter(batch.getProducerId(), /* isClientNearby= */ false),
+                listener,
+                0));
   }
 
   /** Submits an append, and returns a list that receives its result. */

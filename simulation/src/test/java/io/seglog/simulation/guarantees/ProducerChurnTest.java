@@ -13,6 +13,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.BatchBuilder;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.Broker;
@@ -123,7 +124,12 @@ class ProducerChurnTest {
           for (long offset = firstOffset; offset < firstOffset + batchCount; offset++) {
             loop.replication()
                 .getRangeLeaders()
-                .appendBatch(rangeId, createBatch(offset), listener, 0);
+                .appendBatch(
+                    rangeId,
+                    createBatch(offset),
+                    AppendOptions.ofWriter(offset, /* isClientNearby= */ false),
+                    listener,
+                    0);
           }
         });
     fixture.simulator.runUntil(() -> offsets.size() == batchCount, Duration.ofMinutes(1));

@@ -12,6 +12,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.BatchValidator;
 import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
 import io.seglog.server.DataLoop;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -105,8 +106,15 @@ class StoredCompressedFramesTest {
           }
         };
     loop.getEventLoop()
-        .execute(
-            () -> loop.replication().getRangeLeaders().appendBatch(rangeId, batch, listener, 0));
+        .execute(() ->
+            loop.replication()
+                .getRangeLeaders()
+                .appendBatch(
+                    rangeId,
+                    batch,
+                    AppendOptions.ofWriter(batch.getProducerId(), /* isClientNearby= */ false),
+                    listener,
+                    0));
     fixture.waitUntil(() -> !offsets.isEmpty());
   }
 }

@@ -1,0 +1,133 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ForwardAppend;
+import io.seglog.protocol.message.ForwardedAppend;
+import io.seglog.protocol.message.RangeKey;
+import io.seglog.replication.AppendOptions;
+import io.seglog.replication.AppendOptions.GapPolicy;
+import io.seglog.replication.BatchOrder;
+import io.seglog.replication.LeaderRange;
+import io.seglog.runtime.rpc.RpcCall;
+import org.jspecify.annotations.Nullable;
+
+/** A batch that an {@link AppendForwarder} has sent to this leader, and the request's encoding. */
+final class ForwardedBatch implements KafkaAppendListener {
+  static final RpcMethod<ForwardAppend, ForwardedAppend> METHOD =
+      new RpcMethod<>(MessageType.FORWARD_APPEND, ForwardAppend.parser(), ForwardedAppend.parser());
+
+  private final RpcCall<ForwardAppend, ForwardedAppend> call;
+  private final ForwardOrderGuard.@Nullable Backlog backlog;
+  private final ForwardedAppend.Builder response = ForwardedAppend.newBuilder();
+
+  private ForwardedBatch(
+      RpcCall<ForwardAppend, ForwardedAppend> call, ForwardOrderGuard.@Nullable Backlog backlog) {
+    this.call = call;
+    this.backlog = backlog;
+  }
+
+  /** The leader applies the writer and the order of {@code options}, and allows gaps. */
+  static ForwardAppend.Builder createRequest(
+      RangeId rangeId, AppendOptions options, @Nullable DuplicateCheck check) {
+    RangeKey key = rangeId.toKey();
+    ForwardAppend.Builder request =
+        ForwardAppend.newBuilder()
+            .setTopicHigh(key.getTopicHigh())
+            .setTopicLow(key.getTopicLow())
+            .setIndex(key.getIndex())
+            .setWriterKey(options.writerKey())
+            .setOrder(ForwardAppend.Order.valueOf(options.order().name()));
+    return switch (check) {
+      case null -> request;
+      case SequenceReuse reuse ->
+          request.setSequenceReuse(
+              ForwardAppend.SequenceReuse.newBuilder()
+                  .setFollowsFailedSend(reuse.followsFailedSend())
+                  .setRepetition(reuse.repetition())
+                  .setFailedSendOffset(reuse.failedSendOffset()));
+      case CompletedOffsets completed ->
+          request.setCompletedOffsets(
+              ForwardAppend.CompletedOffsets.newBuilder()
+                  .setAnsweredEndOffset(completed.answeredEndOffset())
+                  .setReadEndOffset(completed.readEndOffset()));
+    };
+  }
+
+  static void appendBatch(LocalAppender appender, RpcCall<ForwardAppend, ForwardedAppend> call) {
+    ForwardAppend request = call.getRequest();
+    var batch = new BatchView();
+    Frames.readBatch(call.getAttachment(), batch);
+    var rangeId = new RangeId(request.getTopicHigh(), request.getTopicLow(), request.getIndex());
+    ForwardOrderGuard.Backlog backlog =
+        request.hasMaxAgeNanos()
+            ? appender
+                .getOrderGuard()
+                .recordForwardedBatch(rangeId, request.getWriterKey(), request.getMaxAgeNanos())
+            : null;
+    appender.appendBatch(
+        rangeId,
+        batch,
+        AppendOptions.ofWriter(request.getWriterKey(), /* isClientNearby= */ false)
+            .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW),
+        readDuplicateCheck(request, batch),
+        new ForwardedBatch(call, backlog),
+        /* tag= */ 0);
+  }
+
+  @Override
+  public void onAppendTime(int tag, long timeMillis) {
+    response.setAppendTimeMillis(timeMillis);
+  }
+
+  @Override
+  public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+    if (backlog != null) {
+      backlog.recordCommit();
+    }
+    call.sendResponse(
+        response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset()).build());
+  }
+
+  @Override
+  public void onAppendUncommitted(int tag, int epoch, long baseOffset, Failure failure) {
+    call.sendResponse(response.setBaseOffset(baseOffset).setUncommittedEpoch(epoch).build());
+  }
+
+  @Override
+  public void onResendRequired(int tag, LeaderRange range) {
+    call.sendResponse(response.setRequiresResend(true).build());
+  }
+
+  @Override
+  public void onPossibleDuplicate(int tag, long newestOffset) {
+    call.sendResponse(response.setPossibleOriginalOffset(newestOffset).build());
+  }
+
+  @Override
+  public void onAppendFailed(int tag, Failure failure) {
+    call.sendFailure(failure);
+  }
+
+  private static @Nullable DuplicateCheck readDuplicateCheck(
+      ForwardAppend request, BatchView batch) {
+    return switch (request.getDuplicateCheckCase()) {
+      case SEQUENCE_REUSE ->
+          new SequenceReuse(
+              BatchDigest.computeDigest(batch),
+              request.getSequenceReuse().getFollowsFailedSend(),
+              request.getSequenceReuse().getRepetition(),
+              request.getSequenceReuse().getFailedSendOffset());
+      case COMPLETED_OFFSETS ->
+          new CompletedOffsets(
+              request.getCompletedOffsets().getAnsweredEndOffset(),
+              request.getCompletedOffsets().getReadEndOffset());
+      case DUPLICATECHECK_NOT_SET -> null;
+    };
+  }
+}

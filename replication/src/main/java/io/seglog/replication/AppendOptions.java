@@ -1,0 +1,87 @@
+package io.seglog.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a range's leader treats one batch. An instance may serve any number of appends.
+ *
+ * @param writerKey identifies the writer to placement, equally for all ranges and brokers
+ * @param isClientNearby whether the client is known to be in this broker's data center
+ * @param awaitsSegment whether the append waits, or fails, if its range has no writable segment
+ * @param verdict the conclusion from an earlier {@link AppendListener#onComparisonRequired}
+ */
+public record AppendOptions(
+    long writerKey,
+    boolean isClientNearby,
+    boolean awaitsSegment,
+    BatchOrder order,
+    GapPolicy gapPolicy,
+    RecordCheck recordCheck,
+    @Nullable Verdict verdict) {
+
+  /** When the {@link BatchOrder#OLDEST} batch of a known producer may follow a sequence gap. */
+  public enum GapPolicy {
+    REFUSE,
+    /** If an unclean seal follows the producer's newest batch, and so has lost the missing ones. */
+    ALLOW_AFTER_UNCLEAN_SEAL,
+    /** The producer continues its sequence after a batch that it has given up. */
+    ALLOW
+  }
+
+  /** Which batches need a {@link Verdict}, because their sequence does not identify them. */
+  public enum RecordCheck {
+    NONE,
+    /** The first batch of a higher epoch. */
+    NEW_EPOCH,
+    /** A batch whose sequence the producer's epoch has passed. */
+    REPEATED_SEQUENCE,
+    EVERY_BATCH
+  }
+
+  /**
+   * The conclusion from a comparison of a batch with the stored batches of its producer.
+   *
+   * @param newestOffset the verdict holds only while this is the producer's newest base offset
+   * @param isNewBatch whether to store the batch under any sequence; otherwise the sequence decides
+   */
+  public record Verdict(long newestOffset, boolean isNewBatch) {}
+
+  /** Returns the options for a producer whose sequences identify its batches. */
+  public static AppendOptions ofWriter(long writerKey, boolean isClientNearby) {
+    return new AppendOptions(
+        writerKey,
+        isClientNearby,
+        /* awaitsSegment= */ true,
+        BatchOrder.UNCHECKED,
+        GapPolicy.REFUSE,
+        RecordCheck.NONE,
+        /* verdict= */ null);
+  }
+
+  public AppendOptions withSegmentWait(boolean awaits) {
+    return new AppendOptions(
+        writerKey, isClientNearby, awaits, order, gapPolicy, recordCheck, verdict);
+  }
+
+  public AppendOptions withOrder(BatchOrder newOrder, GapPolicy newGapPolicy) {
+    return new AppendOptions(
+        writerKey, isClientNearby, awaitsSegment, newOrder, newGapPolicy, recordCheck, verdict);
+  }
+
+  public AppendOptions withRecordCheck(RecordCheck check) {
+    return new AppendOptions(
+        writerKey, isClientNearby, awaitsSegment, order, gapPolicy, check, verdict);
+  }
+
+  /** An append with a verdict precedes those that wait for a segment, which arrived after it. */
+  public AppendOptions withVerdict(long newestOffset, boolean isNewBatch) {
+    return new AppendOptions(
+        writerKey,
+        isClientNearby,
+        awaitsSegment,
+        order,
+        gapPolicy,
+        recordCheck,
+        new Verdict(newestOffset, isNewBatch));
+  }
+}
