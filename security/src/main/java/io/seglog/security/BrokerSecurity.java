@@ -71,7 +71,8 @@ public final class BrokerSecurity implements TlsPolicy {
         environment.random(),
         new SignedNetwork(environment.network().withTls(this), directory.gossipKeys(), events),
         environment.allocator(),
-        environment.metrics());
+        environment.metrics(),
+        environment.memory());
   }
 
   /** {@code chain} is what {@code peer} presented in its TLS handshake, and may be empty. */

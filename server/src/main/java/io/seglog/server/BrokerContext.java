@@ -11,6 +11,7 @@ import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
@@ -65,13 +66,9 @@ public record BrokerContext(
             .setStorageId(storage.getStorageId())
             .setIncarnation(random.nextLong(1, Long.MAX_VALUE))
             .build();
+    MemoryLimits.applyLimits(environment.memory(), settings.getValue(BrokerSettings.STATE_BYTES));
     var requestMemory = new MemoryBudget(settings.getValue(BrokerSettings.REQUEST_MEMORY_BYTES));
-    environment
-        .metrics()
-        .registerGauge(
-            "request_memory_bytes",
-            "Estimated memory that counts toward request.memory.bytes.",
-            requestMemory::getReservedBytes);
+    environment.memory().addSource(MemoryKind.REQUESTS, requestMemory::getReservedBytes);
     return new BrokerContext(
         host,
         disk,

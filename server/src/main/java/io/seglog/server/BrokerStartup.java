@@ -14,6 +14,7 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.network.Network;
@@ -141,6 +142,7 @@ final class BrokerStartup {
             settings.getValue(BrokerSettings.MAX_CONNECTIONS),
             control.membership()::isMemoryExhausted,
             controlEnvironment.metrics());
+    controlEnvironment.memory().addSource(MemoryKind.CONNECTIONS, limiter::getClientCount);
     if (context.security() != null) {
       context.security().setConnectionLimiter(limiter);
     }

@@ -4,6 +4,8 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
@@ -102,14 +104,9 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
             .scheduleRepeating(StoreLimits.TICK_NANOS, this::handleTick);
     Metrics metrics = context.environment().metrics();
     metrics.registerGauge("storage_segments", "Stored segment replicas.", publishedSegments::size);
-    metrics.registerGauge(
-        "storage_state_bytes",
-        "Estimated heap of the stored replicas, their spans and the data files.",
-        inventory::estimateHeapBytes);
-    metrics.registerGauge(
-        "storage_checkpoint_reserve_bytes",
-        "Heap reserved for the next checkpoint of the changed replicas.",
-        inventory::estimateCheckpointBytes);
+    MemoryTree memory = context.environment().memory();
+    memory.addSource(MemoryKind.STORED_SEGMENTS, inventory::estimateHeapBytes);
+    memory.addSource(MemoryKind.CHECKPOINT_RESERVE, inventory::estimateCheckpointBytes);
     metrics.registerGauge(
         "storage_cache_bytes", "Memory of the tail caches.", cache::getAllocatedBytes);
   }

@@ -173,7 +173,8 @@ class PeerSessionTest {
             plain.random(),
             plain.network().withTls(() -> context),
             plain.allocator(),
-            plain.metrics());
+            plain.metrics(),
+            plain.memory());
   }
 
   private void startNodes(Consumer<RpcCall<ReadSegmentRequest, Empty>> readHandler)

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.OffsetSessionSnapshot;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.concurrent.TimeUnit;
@@ -39,8 +40,7 @@ record CoordinatorContext(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     Metrics metrics = shards.environment().metrics();
     var memory = new MemoryAccount(settings.getValue(GroupSettings.MEMORY_BYTES));
-    metrics.registerGauge(
-        "group_memory_bytes", "Estimated heap of the coordinated groups.", memory::getTotalBytes);
+    shards.environment().memory().addSource(MemoryKind.GROUPS, memory::getTotalBytes);
     return new CoordinatorContext(
         shards,
         locator,

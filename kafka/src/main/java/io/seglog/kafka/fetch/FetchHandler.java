@@ -6,6 +6,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.runtime.config.HeapEstimates;
+import io.seglog.runtime.memory.MemoryKind;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -52,13 +53,7 @@ public final class FetchHandler {
   }
 
   public void registerApis(ApiRegistry registry) {
-    context
-        .getEnvironment()
-        .metrics()
-        .registerGauge(
-            "kafka_fetched_partitions",
-            "Partitions in the fetch sessions of Kafka consumers.",
-            () -> partitionCount);
+    context.getEnvironment().memory().addSource(MemoryKind.FETCH_SESSIONS, () -> partitionCount);
     registry.registerApi(
         ApiKeys.FETCH,
         17,

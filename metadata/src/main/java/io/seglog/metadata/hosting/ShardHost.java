@@ -25,6 +25,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.rpc.RpcNode;
@@ -77,7 +78,7 @@ public final class ShardHost {
     metrics.registerGauge(
         "shard_replicas", "Shard replicas on this broker.", replicas.getReplicas()::size);
     metrics.registerGauge("shard_leaders", "Shards that this broker leads.", () -> ledShardCount);
-    metrics.registerGauge("shard_log_bytes", "Estimated heap of the Raft logs.", () -> logBytes);
+    environment.memory().addSource(MemoryKind.SHARD_LOGS, () -> logBytes);
   }
 
   /**

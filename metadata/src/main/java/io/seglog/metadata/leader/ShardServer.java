@@ -15,6 +15,7 @@ import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
@@ -35,19 +36,13 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     rpc.registerMethod(
         Operations.READ_REPLICA_TOPIC,
         call -> call.sendResult(readReplicaTopic(call.getRequest())));
-    rpc.getEnvironment()
-        .metrics()
-        .registerGauge(
-            "shard_state_bytes",
-            "Estimated heap of the hosted shards.",
-            this::estimateTotalStateBytes);
+    rpc.getEnvironment().memory().addSource(MemoryKind.SHARD_STATE, this::estimateTotalStateBytes);
     // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges'
     // contents.
     rpc.getEnvironment()
-        .metrics()
-        .registerGauge(
-            "shard_snapshot_reserve_bytes",
-            "Heap reserved for a snapshot of the largest hosted shard.",
+        .memory()
+        .addSource(
+            MemoryKind.SNAPSHOT_RESERVE,
             () ->
                 shardsById.values().stream()
                     .mapToLong(shard -> shard.getTopics().getRangeMemory().getTotalBytes())

@@ -20,6 +20,7 @@ import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.ProducerUsage;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
@@ -86,18 +87,10 @@ public final class FollowerReplicas {
 
     loop.store()
         .addCommitListener(() -> monitorsByStream.keySet().forEach(LeaderStream::onStoreChange));
+    loop.environment().memory().addSource(MemoryKind.FOLLOWED_SEGMENTS, replicasByRange::size);
     loop.environment()
-        .metrics()
-        .registerGauge(
-            "replication_followed_segments",
-            "Active segments that this broker follows.",
-            replicasByRange::size);
-    loop.environment()
-        .metrics()
-        .registerGauge(
-            "replication_followed_producer_bytes",
-            "Heap of the producer state of the active segments that this broker follows.",
-            producerUsage::getHeapBytes);
+        .memory()
+        .addSource(MemoryKind.FOLLOWED_PRODUCERS, producerUsage::getHeapBytes);
     context.ticker().addTask(this::onTick);
   }
 

@@ -14,6 +14,8 @@ import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.ProducerUsage;
 import io.seglog.runtime.config.HeapEstimates;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.storage.SegmentStore;
 import java.util.NavigableMap;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,6 +38,7 @@ final class AppendAdmission {
   private static final int SPARE_MEMORY_DIVISOR = 4;
 
   private final Membership membership;
+  private final MemoryTree memory;
   private final SegmentStore store;
   private final WritePipeline pipeline;
   private final long brokerMaxBatchBytes;
@@ -52,22 +55,9 @@ final class AppendAdmission {
     this.pipeline = pipeline;
     store = context.loop().store();
     membership = context.loop().membership();
-    context
-        .loop()
-        .environment()
-        .metrics()
-        .registerGauge(
-            "replication_producers",
-            "Pairs of producer and active segment that this broker leads.",
-            producerUsage::getProducerCount);
-    context
-        .loop()
-        .environment()
-        .metrics()
-        .registerGauge(
-            "replication_led_producer_bytes",
-            "Heap of the producer state of the active segments that this broker leads.",
-            producerUsage::getHeapBytes);
+    memory = context.loop().environment().memory();
+    memory.addSource(MemoryKind.SEAL_RESERVE, producerUsage::getProducerCount);
+    memory.addSource(MemoryKind.LED_PRODUCERS, producerUsage::getHeapBytes);
     maxRangeCount =
         context.loop().settings().getValue(ReplicationSettings.RANGE_STATE_BYTES)
             / context.loop().loopCount()
@@ -217,6 +207,7 @@ final class AppendAdmission {
   private @Nullable Failure admitProducer(ProducerTable producers) {
     if (isAtProducerLimit(producers)) {
       throttledProducerCount.increment();
+      memory.recordRefusal(MemoryKind.LED_PRODUCERS);
       String limit =
           isAtRangeLimit(producers)
               ? "the range remembers producerCount=%d, which is its limit"

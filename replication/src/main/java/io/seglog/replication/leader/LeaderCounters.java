@@ -1,6 +1,8 @@
 package io.seglog.replication.leader;
 
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The metrics that all ranges of one data loop share. */
@@ -12,7 +14,8 @@ final class LeaderCounters {
   final LongAdder supersededSeals;
   final LongAdder plannedRolls;
   final LongAdder expiredWaits;
-  final LongAdder refusedRanges;
+  private final LongAdder refusedRanges;
+  private final MemoryTree memory;
 
   private final LongAdder committedBytesCounter;
   private final LongAdder committedRecordsCounter;
@@ -46,6 +49,7 @@ final class LeaderCounters {
         context.registerCounter(
             "replication_expired_waits",
             "Times that a range refused the requests that waited for it.");
+    memory = context.loop().environment().memory();
     refusedRanges =
         context.registerCounter(
             "replication_refused_ranges", "Ranges for which no broker had memory to lead them.");
@@ -73,5 +77,11 @@ final class LeaderCounters {
     publishedBytes = committedBytes;
     unpublishedRecordCount = 0;
     unpublishedBatchCount = 0;
+  }
+
+  /** Counts a range for which no broker had memory. */
+  void recordRefusedRange() {
+    refusedRanges.increment();
+    memory.recordRefusal(MemoryKind.LED_RANGES);
   }
 }

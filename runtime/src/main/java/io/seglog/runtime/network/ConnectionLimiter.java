@@ -33,8 +33,7 @@ public final class ConnectionLimiter {
 
   /** While {@code isMemoryExhausted} holds, the limit is a quarter of {@code maxClientCount}. */
   public ConnectionLimiter(int maxClientCount, BooleanSupplier isMemoryExhausted, Metrics metrics) {
-    metrics.registerGauge(
-        "client_connections", "Client connections of both protocols.", clientCount::get);
+
     this.isMemoryExhausted = isMemoryExhausted;
     this.maxClientCount = maxClientCount;
     lastClientLimit = maxClientCount;
@@ -92,6 +91,10 @@ public final class ConnectionLimiter {
         "the broker is near its limit of %d client connections, and keeps the rest for principals with fewer than %d"
             .formatted(limit, otherConnectionCount),
         RETRY_DELAY_MILLIS);
+  }
+
+  public int getClientCount() {
+    return clientCount.get();
   }
 
   public void releaseClient() {

@@ -6,6 +6,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seglog.protocol.Frames;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -32,6 +33,7 @@ public final class SystemHost implements Host, AutoCloseable {
 
   private final Consumer<Throwable> fatalErrorHandler;
   private final Metrics metrics = new Metrics();
+  private final MemoryTree memory = new MemoryTree(metrics);
   private final List<NettyEventLoop> eventLoops = new CopyOnWriteArrayList<>();
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private final ExecutorService lookupPool;
@@ -66,6 +68,10 @@ public final class SystemHost implements Host, AutoCloseable {
     return metrics;
   }
 
+  public MemoryTree getMemory() {
+    return memory;
+  }
+
   @Override
   public Environment createEnvironment(String threadName) {
     var eventLoop = new NettyEventLoop(new DefaultThreadFactory(threadName, true), this);
@@ -78,7 +84,8 @@ public final class SystemHost implements Host, AutoCloseable {
         RandomGeneratorFactory.of("L64X128MixRandom").create(seed),
         new NettyNetwork(eventLoop, resolver, connectionMemory, handshakeWorker, null),
         ByteBufAllocator.DEFAULT,
-        metrics);
+        metrics,
+        memory);
   }
 
   @Override

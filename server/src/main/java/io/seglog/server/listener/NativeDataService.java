@@ -8,6 +8,7 @@ import io.seglog.replication.RangeReader;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.limits.PacedExecutor;
 import io.seglog.runtime.limits.Pacer;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.server.BrokerSettings;
 import java.util.LinkedHashSet;
@@ -49,11 +50,8 @@ public final class NativeDataService {
             pushExecutor);
     context
         .environment()
-        .metrics()
-        .registerGauge(
-            "native_subscriptions",
-            "Subscriptions of native consumers.",
-            subscriptionBudget::getSubscriptionCount);
+        .memory()
+        .addSource(MemoryKind.SUBSCRIPTIONS, subscriptionBudget::getSubscriptionCount);
     context
         .rpc()
         .registerMessage(

@@ -7,7 +7,6 @@ import io.seglog.replication.RangeLoad;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.server.Broker;
-import io.seglog.server.BrokerSettings;
 import io.seglog.storage.SegmentStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +28,7 @@ final class LoadReporter {
   private final SmoothedRate leaderRate = new SmoothedRate();
   private final SmoothedRate followerRate = new SmoothedRate();
   private final StarvationDetector starvation;
-  private final StateMemory stateMemory;
+  private final MemorySampler memorySampler;
   private final WriteDelayProbe delayProbe;
   private final DiskProbe diskProbe;
   private final LoadPenalty penalty = new LoadPenalty();
@@ -44,10 +43,7 @@ final class LoadReporter {
     lastSampleNanos = clock.getNanoTime() - INTERVAL_NANOS;
     delayProbe = new WriteDelayProbe(broker);
     this.diskProbe = diskProbe;
-    stateMemory =
-        new StateMemory(
-            broker.controlLoop().environment().metrics(),
-            broker.context().settings().getValue(BrokerSettings.STATE_BYTES));
+    memorySampler = new MemorySampler(broker.controlLoop().environment().memory());
     Metrics metrics = broker.controlLoop().environment().metrics();
     metrics.registerGauge(
         "write_delay_microseconds",
@@ -96,12 +92,12 @@ final class LoadReporter {
             || health == SegmentStore.Health.FAILED;
     storageDownNanos =
         isStorageDown ? storageDownNanos + Math.min(elapsedNanos, INTERVAL_NANOS) : 0;
+    BrokerLoad.Builder load = memorySampler.sampleMemory();
     broker
         .controlLoop()
         .membership()
         .setLocalLoad(
-            BrokerLoad.newBuilder()
-                .setWriteBytesPerSecond(leaderBytesPerSecond + followerBytesPerSecond)
+            load.setWriteBytesPerSecond(leaderBytesPerSecond + followerBytesPerSecond)
                 .setLeaderBytesPerSecond(leaderBytesPerSecond)
                 .setWriteDelayMicros(Math.clamp(delayMicros, 0, Integer.MAX_VALUE))
                 .setPenaltyBytesPerSecond(
@@ -115,16 +111,12 @@ final class LoadReporter {
                     health != SegmentStore.Health.HEALTHY
                         || isStorageDown
                         || !broker.controlLoop().shardHost().isStorageHealthy()
-                        || stateMemory.isAtSegmentLimit()
+                        || load.getRefusesSegments()
                         || (unconnectableNanos >= HANDOVER_DELAY_NANOS && canPeersTakeSegments()))
                 .setUnconnectable(isUnconnectable)
                 .setDiskFull(
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)
-                .setMemoryExhausted(stateMemory.sampleExhaustion())
-                .setAtShardStateLimit(stateMemory.isAtShardStateLimit())
                 .setAtRangeLimit(statuses.stream().anyMatch(LoopStatus::atRangeLimit))
-                .setRefusesRanges(stateMemory.sampleRangeRefusals())
-                .setRefusesProducers(stateMemory.sampleProducerRefusals())
                 .setStorageDown(isStorageDown)
                 .setStorageFailed(storageDownNanos > gracePeriodNanos)
                 .setReplicasAudited(broker.getAuditProgress().complete())

@@ -17,7 +17,8 @@ import io.seglog.protocol.message.ShardLogInspection;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
-import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.server.ControlLoop;
@@ -56,7 +57,7 @@ final class ShardLogInspector {
 
   private final ShardHost shardHost;
   private final ShardServer shardServer;
-  private final Metrics metrics;
+  private final MemoryTree memory;
   private final long limitBytes;
   private final EventLoop eventLoop;
   private final Executor worker;
@@ -85,15 +86,18 @@ final class ShardLogInspector {
     lastSlowRequestNanos = clock.getNanoTime() - CONFIRMATION_LIFETIME_NANOS;
     shardHost = control.shardHost();
     shardServer = control.shardServer();
-    metrics = control.environment().metrics();
+    memory = control.environment().memory();
     long stateBytes = broker.context().settings().getValue(BrokerSettings.STATE_BYTES);
     limitBytes =
         stateBytes + Math.min(stateBytes / REPLAY_RESERVE_DIVISOR, Long.MAX_VALUE - stateBytes);
     eventLoop = broker.getEventLoop();
-    metrics.registerGauge(
-        "shard_cached_replays",
-        "Shards whose segment lists are kept for a disk replacement.",
-        replaysByShard::size);
+    control
+        .environment()
+        .metrics()
+        .registerGauge(
+            "shard_cached_replays",
+            "Shards whose segment lists are kept for a disk replacement.",
+            replaysByShard::size);
     worker = broker.context().host().createWorker("shard-log-replay");
     classifier =
         new ReplicaClassifier(
@@ -136,7 +140,7 @@ final class ShardLogInspector {
    */
   private boolean checkReplayMemory(int shardId) {
     long replayBytes = shardServer.estimateStateBytes(shardId) + shardHost.getLogSizeBytes(shardId);
-    long stateBytes = metrics.getValue("state_bytes");
+    long stateBytes = memory.getUsedBytes(MemoryKind.STATE);
     boolean fits = stateBytes + replayBytes <= limitBytes;
     if (!fits && !refusalLogged) {
       refusalLogged = true;

@@ -2,6 +2,7 @@ package io.seglog.runtime.simulated;
 
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,6 +15,7 @@ public final class SimulatedProcess implements Host {
   private final SimulatedMachine machine;
   private final PoisoningAllocator allocator = new PoisoningAllocator();
   private final Metrics metrics = new Metrics();
+  private final MemoryTree memory = new MemoryTree(metrics);
   private final List<SimulatedThread> threads = new ArrayList<>();
   private final SocketTable sockets = new SocketTable();
   private Consumer<Throwable> failureHandler;
@@ -39,7 +41,8 @@ public final class SimulatedProcess implements Host {
         simulator.splitRandom(),
         new EventLoopNetwork(eventLoop),
         allocator,
-        metrics);
+        metrics,
+        memory);
   }
 
   @Override
@@ -77,6 +80,10 @@ public final class SimulatedProcess implements Host {
 
   public Metrics getMetrics() {
     return metrics;
+  }
+
+  public MemoryTree getMemory() {
+    return memory;
   }
 
   public SimulatedMachine getMachine() {

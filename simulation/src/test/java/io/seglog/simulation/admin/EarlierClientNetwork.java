@@ -23,7 +23,8 @@ record EarlierClientNetwork(Network network) implements Network {
         base.random(),
         new EarlierClientNetwork(base.network()),
         base.allocator(),
-        base.metrics());
+        base.metrics(),
+        base.memory());
   }
 
   @Override

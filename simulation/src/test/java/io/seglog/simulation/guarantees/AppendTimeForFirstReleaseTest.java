@@ -57,7 +57,8 @@ class AppendTimeForFirstReleaseTest extends CompactedTopicScenario {
             () -> hasDrawnKey.getAndSet(true) ? source.random().nextLong() : 0,
             source.network(),
             source.allocator(),
-            source.metrics()),
+            source.metrics(),
+            source.memory()),
         fixture.client.getConfig());
   }
 

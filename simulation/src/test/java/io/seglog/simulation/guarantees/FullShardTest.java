@@ -14,6 +14,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -56,8 +57,8 @@ class FullShardTest {
     follower
         .getMachine()
         .getProcess()
-        .getMetrics()
-        .registerGauge("shard_state_bytes", "Simulates other shards.", addedBytes::get);
+        .getMemory()
+        .addSource(MemoryKind.SHARD_STATE, addedBytes::get);
     fixture.runSeconds(3);
 
     assertThat(addSegmentToEachRange()).hasSize(RANGE_COUNT);

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.storage.StorageSettings;
@@ -74,8 +75,8 @@ class LeaderMemoryTest {
     follower
         .getMachine()
         .getProcess()
-        .getMetrics()
-        .registerGauge("shard_state_bytes", "Simulates a small heap.", stateBytes::get);
+        .getMemory()
+        .addSource(MemoryKind.SHARD_STATE, stateBytes::get);
     fixture.runSeconds(3);
 
     Result<TopicInfo> result =
@@ -141,12 +142,8 @@ class LeaderMemoryTest {
     var addedBytes = new AtomicLong();
     for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
       addedBytes.set(broker.getSettings().getValue(BrokerSettings.STATE_BYTES) / 8 * 5);
-      for (String name : List.of("storage_state_bytes", "shard_state_bytes")) {
-        broker
-            .getMachine()
-            .getProcess()
-            .getMetrics()
-            .registerGauge(name, "Simulates a small heap.", addedBytes::get);
+      for (MemoryKind kind : List.of(MemoryKind.STORED_SEGMENTS, MemoryKind.SHARD_STATE)) {
+        broker.getMachine().getProcess().getMemory().addSource(kind, addedBytes::get);
       }
     }
     fixture.runSeconds(3);

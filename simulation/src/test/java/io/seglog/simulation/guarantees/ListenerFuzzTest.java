@@ -158,7 +158,8 @@ class ListenerFuzzTest {
             environment.random(),
             createRecordingNetwork(),
             environment.allocator(),
-            environment.metrics());
+            environment.metrics(),
+            environment.memory());
     try (var client = new ClientContext(recordingEnvironment, fixture.client.getConfig())) {
       var admin = new AdminCore(client);
       var range = new TopicRange(FUZZED_TOPIC, 0);

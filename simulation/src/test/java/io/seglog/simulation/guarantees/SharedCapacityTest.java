@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -66,8 +67,8 @@ class SharedCapacityTest {
         broker
             .getMachine()
             .getProcess()
-            .getMetrics()
-            .registerGauge("shard_state_bytes", "Simulates a small heap.", () -> stateBytes);
+            .getMemory()
+            .addSource(MemoryKind.SHARD_STATE, () -> stateBytes);
       }
     }
     fixture.runSeconds(3);

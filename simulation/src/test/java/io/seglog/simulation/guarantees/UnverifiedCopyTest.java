@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.BrokerSettings;
 import io.seglog.server.DataLoop;
@@ -45,11 +46,7 @@ class UnverifiedCopyTest {
     fixture.runSeconds(1);
     SimulatedBroker voter = brokers.getLast();
     var addedBytes = new AtomicLong(2 * voter.getSettings().getValue(BrokerSettings.STATE_BYTES));
-    voter
-        .getMachine()
-        .getProcess()
-        .getMetrics()
-        .registerGauge("shard_state_bytes", "Simulates a small heap.", addedBytes::get);
+    voter.getMachine().getProcess().getMemory().addSource(MemoryKind.SHARD_STATE, addedBytes::get);
 
     fixture.runSeconds(150);
 

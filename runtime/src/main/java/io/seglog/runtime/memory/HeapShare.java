@@ -1,0 +1,33 @@
+package io.seglog.runtime.memory;
+
+/**
+ * The partition of a broker's heap. The budgets within a share may overlap, because the share's own
+ * limit bounds their sum.
+ */
+public enum HeapShare {
+  /** What clients create, and the broker cannot drop. At the limit, it refuses more. */
+  STATE(32),
+  /** Unanswered requests. At the limit, they wait or are refused. */
+  REQUESTS(12),
+  /** Records of past requests. At the limit, the oldest are evicted. */
+  HISTORIES(3),
+  /** What the broker can load or compute again. It also borrows from {@link #STATE}. */
+  CACHES(1);
+
+  private static final int TOTAL_WEIGHT = 48;
+
+  private final int weight;
+
+  HeapShare(int weight) {
+    this.weight = weight;
+  }
+
+  public long computeBytes(long heapBytes) {
+    return heapBytes / TOTAL_WEIGHT * weight;
+  }
+
+  /** Returns the size of this share in the heap whose {@link #STATE} has {@code stateBytes}. */
+  public long computeBytesBesideState(long stateBytes) {
+    return stateBytes / STATE.weight * weight;
+  }
+}
