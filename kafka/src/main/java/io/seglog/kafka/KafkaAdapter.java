@@ -158,7 +158,8 @@ final class KafkaAdapter {
       return _ -> {};
     }
     KafkaAuthenticator.registerApis(registry);
-    var names = new TopicNameCache(context.getMetadata(), security.getTopicNames());
+    var names =
+        new TopicNameCache(context.getMetadata(), security.getTopicNames(), context.getEventLoop());
     return connection ->
         connection.setGuard(
             new KafkaAuthenticator(

@@ -9,6 +9,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.tls.TlsPolicy;
@@ -36,13 +37,15 @@ public final class BrokerSecurity implements TlsPolicy {
   private final Clock clock;
   private final SecurityEvents events;
   private final Map<String, Principal> principalsByName = new HashMap<>();
-  private final SharedTopicNames topicNames = new SharedTopicNames();
+  private final SharedTopicNames topicNames;
   private final Set<PeerSession> sessions = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ConnectionLimiter connectionLimiter;
 
   /** Reads the files in {@code path}, which blocks. */
-  public BrokerSecurity(Path path, String advertisedHost, Clock clock, Metrics metrics)
+  public BrokerSecurity(
+      Path path, String advertisedHost, Clock clock, Metrics metrics, MemoryTree memory)
       throws IOException {
+    topicNames = new SharedTopicNames(memory);
     this.clock = clock;
     directory = SecurityDirectory.readFrom(path, advertisedHost);
     events = new SecurityEvents(clock, metrics);

@@ -9,10 +9,13 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.memory.MemoryTree;
+import io.seglog.runtime.metrics.Metrics;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,26 +25,24 @@ import org.jspecify.annotations.Nullable;
  * stale.
  */
 public final class TopicNameCache {
-  private static final int MAX_SIZE_BYTES = 8 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 128;
+
   private static final long LOOKUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final MetadataService metadata;
   private final SharedTopicNames sharedNames;
-  private final LruCache<TopicId, String> namesById = createNameTable();
+  private final LruCache<TopicId, String> namesById;
   private final Map<TopicId, List<Consumer<Result<String>>>> waitersById = new HashMap<>();
 
+  /** Creates a cache for the duration of one request. */
   public TopicNameCache(MetadataService metadata) {
-    this(metadata, new SharedTopicNames());
+    this(metadata, new SharedTopicNames(new MemoryTree(new Metrics())), Runnable::run);
   }
 
-  public TopicNameCache(MetadataService metadata, SharedTopicNames sharedNames) {
+  public TopicNameCache(
+      MetadataService metadata, SharedTopicNames sharedNames, Executor eventLoop) {
+    namesById = sharedNames.createNameTable(eventLoop);
     this.metadata = metadata;
     this.sharedNames = sharedNames;
-  }
-
-  static LruCache<TopicId, String> createNameTable() {
-    return new LruCache<>(MAX_SIZE_BYTES, name -> ENTRY_OVERHEAD_BYTES + name.length());
   }
 
   @Nullable String findName(TopicId topicId) {

@@ -18,6 +18,7 @@ import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.security.policy.AccessRules;
@@ -54,9 +55,9 @@ class AccessControlTest {
         }
       };
   private final List<Consumer<Result<OperationResult>>> lookups = new ArrayList<>();
-  private final SharedTopicNames sharedNames = new SharedTopicNames();
+  private final SharedTopicNames sharedNames = new SharedTopicNames(new MemoryTree(new Metrics()));
   private final TopicNameCache names =
-      new TopicNameCache((_, _, callback) -> lookups.add(callback), sharedNames);
+      new TopicNameCache((_, _, callback) -> lookups.add(callback), sharedNames, Runnable::run);
 
   @TempDir Path directory;
 
@@ -202,7 +203,7 @@ class AccessControlTest {
   @Test
   void usesNameFromAnotherLoop() throws IOException {
     var authorizer = new TopicAuthorizer(createPrincipal("allow alice write topic a*"), names);
-    var otherLoopNames = new TopicNameCache((_, _, _) -> {}, sharedNames);
+    var otherLoopNames = new TopicNameCache((_, _, _) -> {}, sharedNames, Runnable::run);
     otherLoopNames.putName(new TopicId(1, 1), "a1");
     otherLoopNames.putName(new TopicId(2, 2), "b1");
 

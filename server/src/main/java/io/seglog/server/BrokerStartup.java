@@ -84,7 +84,8 @@ final class BrokerStartup {
             Path.of(directory),
             BrokerConfig.getAdvertisedHost(settings),
             controlEnvironment.clock(),
-            controlEnvironment.metrics());
+            controlEnvironment.metrics(),
+            controlEnvironment.memory());
     security.watchFiles(controlEnvironment.eventLoop(), host.createWorker("security-reload"));
     return security;
   }
@@ -234,9 +235,17 @@ final class BrokerStartup {
     }
     List<TopicNameCache> namesByService =
         Stream.concat(
-                Stream.of(broker.controlLoop().router()),
-                broker.dataLoops().stream().map(loop -> loop.context().metadata()))
-            .map(metadata -> new TopicNameCache(metadata, security.getTopicNames()))
+                Stream.of(
+                    new TopicNameCache(
+                        broker.controlLoop().router(),
+                        security.getTopicNames(),
+                        broker.getEventLoop())),
+                broker.dataLoops().stream()
+                    .map(loop ->
+                        new TopicNameCache(
+                            loop.context().metadata(),
+                            security.getTopicNames(),
+                            loop.getEventLoop())))
             .toList();
     return connection -> new NativeAuthenticator(security, namesByService, connection);
   }

@@ -3,6 +3,7 @@ package io.seglog.systemtests;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.system.SystemHost;
 import io.seglog.security.BrokerSecurity;
@@ -62,7 +63,8 @@ class BrokerKeyTest {
               files.getFile(""),
               advertisedHost,
               host.createEnvironment("test").clock(),
-              new Metrics());
+              new Metrics(),
+              new MemoryTree(new Metrics()));
     }
   }
 }

@@ -18,6 +18,7 @@ import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.rpc.Endpoint;
@@ -215,7 +216,12 @@ class PeerSessionTest {
 
   private static BrokerSecurity readSecurity(SecurityFiles files, Environment environment)
       throws IOException {
-    return new BrokerSecurity(files.getFile(""), "127.0.0.1", environment.clock(), new Metrics());
+    return new BrokerSecurity(
+        files.getFile(""),
+        "127.0.0.1",
+        environment.clock(),
+        new Metrics(),
+        new MemoryTree(new Metrics()));
   }
 
   private CompletableFuture<Result<PingResponse>> sendPing(Hello hello) {

@@ -3,6 +3,7 @@ package io.seglog.kafka.cluster;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +42,10 @@ public final class ConsumerPositions {
   private final LruCache<RangeKey, Long> foundOffsets;
   private long connectionCount;
 
-  ConsumerPositions(long maxBytes) {
-    positionsByKey = new LruCache<>(maxBytes / 2, _ -> BYTES_PER_ENTRY);
-    validatedRanges = new LruCache<>(maxBytes / 4, _ -> BYTES_PER_ENTRY);
-    foundOffsets = new LruCache<>(maxBytes / 4, _ -> BYTES_PER_ENTRY);
+  ConsumerPositions(Environment environment, long maxBytes) {
+    positionsByKey = new LruCache<>(environment, maxBytes / 2, _ -> BYTES_PER_ENTRY);
+    validatedRanges = new LruCache<>(environment, maxBytes / 4, _ -> BYTES_PER_ENTRY);
+    foundOffsets = new LruCache<>(environment, maxBytes / 4, _ -> BYTES_PER_ENTRY);
   }
 
   public void storePosition(

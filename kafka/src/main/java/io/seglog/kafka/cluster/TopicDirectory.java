@@ -39,12 +39,16 @@ public final class TopicDirectory {
     this.context = context;
     authorizer = null;
     permission = Permission.DESCRIBE;
-    consumerPositions = new ConsumerPositions(context.getLoopMemoryBytes() / 2);
+    consumerPositions =
+        new ConsumerPositions(context.getEnvironment(), context.getLoopMemoryBytes() / 2);
     shardMonitor =
         new ShardMonitor(
             context.getEnvironment(), context.getMetadata(), "kafka_shortened_lookups");
     topicsByName =
-        new LruCache<>(context.getLoopMemoryBytes(), cached -> estimateHeapBytes(cached.info()));
+        new LruCache<>(
+            context.getEnvironment(),
+            context.getLoopMemoryBytes(),
+            cached -> estimateHeapBytes(cached.info()));
   }
 
   private TopicDirectory(TopicDirectory shared, TopicAuthorizer authorizer, Permission permission) {

@@ -33,7 +33,9 @@ final class ReplicaRedirects {
 
   ReplicaRedirects(AdapterContext context) {
     this.context = context;
-    attemptsByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_ENTRY);
+    attemptsByKey =
+        new LruCache<>(
+            context.getEnvironment(), context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_ENTRY);
     redirectCount =
         context.registerCounter(
             "kafka_replica_redirects", "Partitions sent to a follower in the consumer's rack.");

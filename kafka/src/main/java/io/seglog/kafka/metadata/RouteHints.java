@@ -51,6 +51,7 @@ final class RouteHints {
     this.directory = directory;
     hintsByName =
         new LruCache<>(
+            context.getEnvironment(),
             context.getLoopMemoryBytes() / 4,
             hint ->
                 BYTES_PER_HINT + hint.topic().map(TopicDirectory::estimateHeapBytes).orElse(0L));

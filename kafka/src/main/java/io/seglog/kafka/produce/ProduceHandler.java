@@ -54,7 +54,9 @@ public final class ProduceHandler {
     this.failedSends = failedSends;
     this.directory = directory;
     responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
-    trackersByKey = new LruCache<>(context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);
+    trackersByKey =
+        new LruCache<>(
+            context.getEnvironment(), context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);
   }
 
   public void registerApis(ApiRegistry registry) {

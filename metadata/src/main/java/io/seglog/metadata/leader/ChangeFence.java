@@ -10,6 +10,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Operation;
 import io.seglog.runtime.Clock;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -51,23 +52,30 @@ final class ChangeFence {
   private final long clockId;
 
   private final long startNanos;
-  private final ChangeLog creations = new ChangeLog();
-  private final ChangeLog deletions = new ChangeLog();
-  private final ChangeLog configChanges = new ChangeLog();
-  private final ChangeLog requests = new ChangeLog();
+  private final ShardCapacity capacity;
+  private final List<ChangeLog> logs = new ArrayList<>();
+  private final ChangeLog creations = createLog();
+  private final ChangeLog deletions = createLog();
+  private final ChangeLog configChanges = createLog();
+  private final ChangeLog requests = createLog();
 
   /** The replaced uses of {@code requests} that a conflicting change had followed. */
-  private final ChangeLog supersededRequests = new ChangeLog();
+  private final ChangeLog supersededRequests = createLog();
 
   /** For each topic name, the latest time at which the caller of an admitted change waited. */
-  private final ChangeLog awaitedChanges = new ChangeLog();
+  private final ChangeLog awaitedChanges = createLog();
 
   ChangeFence(ShardContext context) {
+    capacity = context.capacity();
     clock = context.rpc().getEnvironment().clock();
     startNanos = clock.getNanoTime();
     clockId =
         Hashes.mixBits(
             startNanos + context.membership().getLocalMember().identity().getIncarnation());
+  }
+
+  long getSizeBytes() {
+    return logs.stream().mapToLong(ChangeLog::getSizeBytes).sum();
   }
 
   /** Only earlier leaders have seen the requests that changed nothing. */
@@ -225,6 +233,11 @@ final class ChangeFence {
   private static long getHorizonNanos(ChangeLog log, long sessionId, long minHorizonNanos) {
     long horizonNanos = log.getHorizonNanos(sessionId);
     return horizonNanos >= minHorizonNanos ? horizonNanos : ChangeLog.NEVER;
+  }
+
+  private ChangeLog createLog() {
+    logs.add(new ChangeLog(() -> capacity.computeHistoryBytes() / logs.size()));
+    return logs.getLast();
   }
 
   private long getNowNanos() {

@@ -1,7 +1,7 @@
 package io.seglog.metadata.leader;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import io.seglog.metadata.state.TimeOrderedTable;
+import java.util.function.LongSupplier;
 
 /** The latest times at which keys were used, and by which sessions, in bounded memory. */
 final class ChangeLog {
@@ -9,6 +9,7 @@ final class ChangeLog {
   static final long NEVER = Long.MIN_VALUE / 2;
 
   private static final int MAX_ENTRY_COUNT = 4096;
+  private static final int ENTRY_SIZE_BYTES = TimeOrderedTable.estimateRowBytes(2);
 
   /** {@code otherNanos} is the latest use by a session other than {@code sessionId}. */
   record Entry(long sessionId, long nanos, long otherNanos) {
@@ -28,16 +29,30 @@ final class ChangeLog {
     }
   }
 
-  private final SequencedMap<Long, Entry> entriesByKey = new LinkedHashMap<>();
+  /** The values of a row are {@code sessionId} and {@code otherNanos}. */
+  private final TimeOrderedTable entries = new TimeOrderedTable(2);
+
+  private final LongSupplier maxSizeBytes;
 
   /** The uses that the log does not hold, of any key. Session 0 is no client's connection. */
   private Entry horizon = new Entry(0, 0, 0);
 
+  ChangeLog(LongSupplier maxSizeBytes) {
+    this.maxSizeBytes = maxSizeBytes;
+  }
+
+  long getSizeBytes() {
+    return entries.getSizeBytes();
+  }
+
   /** Records a use at {@code nanos}, which is not negative. */
   void recordUse(long key, long sessionId, long nanos) {
-    entriesByKey.putLast(key, getUses(key).mergeUses(new Entry(sessionId, nanos, NEVER)));
-    if (entriesByKey.size() > MAX_ENTRY_COUNT) {
-      horizon = horizon.mergeUses(entriesByKey.pollFirstEntry().getValue());
+    Entry entry = getUses(key).mergeUses(new Entry(sessionId, nanos, NEVER));
+    entries.putRow(key, entry.nanos, entry.sessionId, entry.otherNanos);
+    while (entries.getRowCount()
+        > Math.clamp(maxSizeBytes.getAsLong() / ENTRY_SIZE_BYTES, 1, MAX_ENTRY_COUNT)) {
+      horizon = horizon.mergeUses(readEntry(0));
+      entries.removeRow(0);
     }
   }
 
@@ -52,7 +67,8 @@ final class ChangeLog {
   }
 
   Entry getUses(long key) {
-    return entriesByKey.getOrDefault(key, Entry.NONE);
+    int row = entries.findRow(key);
+    return row == TimeOrderedTable.ABSENT ? Entry.NONE : readEntry(row);
   }
 
   /**
@@ -65,5 +81,9 @@ final class ChangeLog {
   /** Returns the time until which other sessions may have had uses that the log does not hold. */
   long getHorizonNanos(long sessionId) {
     return horizon.getOtherUseNanos(sessionId);
+  }
+
+  private Entry readEntry(int row) {
+    return new Entry(entries.getValue(row, 0), entries.getTime(row), entries.getValue(row, 1));
   }
 }

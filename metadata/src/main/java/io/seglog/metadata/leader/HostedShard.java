@@ -57,7 +57,8 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
       List<Result<Reply>> results =
           state.applyBatch(batch, leader == null ? ShardListener.NONE : leader.getListener());
       for (int index = 0; index < results.size(); index++) {
-        configChanges.recordOperation(batch.getCommands(index).getOperation());
+        configChanges.recordOperation(
+            batch.getCommands(index).getOperation(), results.get(index).isSuccess());
         fence.recordOperation(
             batch.getCommands(index).getOperation(), results.get(index).isSuccess());
       }
@@ -115,6 +116,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
 
   long estimateStateBytes() {
     return ShardCapacity.estimateStateBytes(state.getTopics()) + state.getOffsetBytes();
+  }
+
+  long getHistoryBytes() {
+    return state.getHistoryBytes() + fence.getSizeBytes() + configChanges.getSizeBytes();
   }
 
   TopicTable getTopics() {

@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RecentConfigChanges {
   private static final int MAX_TOPIC_COUNT = 2048;
+  private static final int ENTRY_SIZE_BYTES = 96;
   private static final long MAX_AGE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private final Clock clock;
@@ -26,8 +27,15 @@ final class RecentConfigChanges {
     this.clock = clock;
   }
 
-  void recordOperation(Operation operation) {
-    if (operation.hasAlterTopic()) {
+  long getSizeBytes() {
+    return (long) changeNanosByTopic.size() * ENTRY_SIZE_BYTES;
+  }
+
+  /** Keeps only existing topics, so that churn leaves no entries. */
+  void recordOperation(Operation operation, boolean hasSucceeded) {
+    if (operation.hasDeleteTopic()) {
+      changeNanosByTopic.remove(operation.getDeleteTopic().getTopicId());
+    } else if (operation.hasAlterTopic() && hasSucceeded) {
       changeNanosByTopic.putLast(operation.getAlterTopic().getTopicId(), clock.getNanoTime());
       if (changeNanosByTopic.size() > MAX_TOPIC_COUNT) {
         changeNanosByTopic.pollFirstEntry();

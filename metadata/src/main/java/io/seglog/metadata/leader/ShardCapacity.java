@@ -1,8 +1,11 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.state.RequestHistory;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import java.util.function.IntSupplier;
 
 /**
@@ -12,19 +15,20 @@ import java.util.function.IntSupplier;
 final class ShardCapacity {
 
   private static final long RANGE_SIZE_BYTES = 96;
-  private static final long HISTORY_ENTRY_SIZE_BYTES = 64;
 
   /** Committed offsets may add this fraction of a shard's share to its topics and ranges. */
   private static final int OFFSET_SHARE_DIVISOR = 2;
 
   private static final int RESERVE_DIVISOR = 16;
 
+  private final MemoryTree memory;
   private final long stateBytes;
   private final long maxRangeCount;
   private final long maxOffsetBytes;
   private final IntSupplier hostedShardCount;
 
-  ShardCapacity(Settings settings, IntSupplier hostedShardCount) {
+  ShardCapacity(Settings settings, MemoryTree memory, IntSupplier hostedShardCount) {
+    this.memory = memory;
     stateBytes = settings.getValue(MetadataSettings.STATE_BYTES);
     maxRangeCount = settings.getValue(MetadataSettings.SHARD_MAX_RANGES);
     maxOffsetBytes = settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES);
@@ -92,9 +96,16 @@ final class ShardCapacity {
     return 2 * Math.min(stateBytes, Long.MAX_VALUE / 2) - usedBytes;
   }
 
-  /** Lets the three request histories together take a quarter of the share. */
+  /** Returns the entry limit of each replicated {@link RequestHistory}. */
   long computeMaxHistoryEntryCount() {
-    return Math.max(1, computeShareBytes() / 4 / (3 * HISTORY_ENTRY_SIZE_BYTES));
+    return Math.max(1, computeHistoryBytes() / RequestHistory.BYTES_PER_ENTRY_LIMIT);
+  }
+
+  /** Returns the heap for the request histories of a shard, and for its {@link ChangeFence}. */
+  long computeHistoryBytes() {
+    return memory.getLimitBytes(MemoryKind.HISTORIES)
+        / 2
+        / Math.max(1, hostedShardCount.getAsInt());
   }
 
   private long computeShareBytes() {

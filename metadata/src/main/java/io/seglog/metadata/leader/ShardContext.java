@@ -43,7 +43,8 @@ record ShardContext(
         membership,
         placement,
         new ReplicaClassifier(membership, rpc.getEnvironment().clock(), settings),
-        new EncodedTopicCache(settings.getValue(MetadataSettings.CACHE_BYTES)),
+        new EncodedTopicCache(
+            rpc.getEnvironment(), settings.getValue(MetadataSettings.CACHE_BYTES)),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         capacity,
         Runnable::run);

@@ -16,6 +16,7 @@ import io.seglog.protocol.message.ShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
@@ -29,25 +30,31 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
 
   public ShardServer(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
+    MemoryTree memory = rpc.getEnvironment().memory();
     context =
         new ShardContext(
-            rpc, membership, placement, settings, new ShardCapacity(settings, shardsById::size));
+            rpc,
+            membership,
+            placement,
+            settings,
+            new ShardCapacity(settings, memory, shardsById::size));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
     rpc.registerMethod(
         Operations.READ_REPLICA_TOPIC,
         call -> call.sendResult(readReplicaTopic(call.getRequest())));
-    rpc.getEnvironment().memory().addSource(MemoryKind.SHARD_STATE, this::estimateTotalStateBytes);
+    memory.addSource(MemoryKind.SHARD_STATE, this::estimateTotalStateBytes);
+    memory.addSource(
+        MemoryKind.HISTORIES,
+        () -> shardsById.values().stream().mapToLong(HostedShard::getHistoryBytes).sum());
     // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges'
     // contents.
-    rpc.getEnvironment()
-        .memory()
-        .addSource(
-            MemoryKind.SNAPSHOT_RESERVE,
-            () ->
-                shardsById.values().stream()
-                    .mapToLong(shard -> shard.getTopics().getRangeMemory().getTotalBytes())
-                    .max()
-                    .orElse(0));
+    memory.addSource(
+        MemoryKind.SNAPSHOT_RESERVE,
+        () ->
+            shardsById.values().stream()
+                .mapToLong(shard -> shard.getTopics().getRangeMemory().getTotalBytes())
+                .max()
+                .orElse(0));
     rpc.getEnvironment()
         .metrics()
         .registerGauge(

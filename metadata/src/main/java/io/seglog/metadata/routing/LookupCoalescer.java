@@ -106,7 +106,9 @@ final class LookupCoalescer {
     eventLoop = environment.eventLoop();
     cache =
         new LruCache<>(
-            maxCacheBytes, result -> HEAP_BYTES_PER_ENCODED_BYTE * result.getSerializedSize());
+            environment,
+            maxCacheBytes,
+            result -> HEAP_BYTES_PER_ENCODED_BYTE * result.getSerializedSize());
     coalescedCount =
         environment
             .metrics()

@@ -1,17 +1,11 @@
 package io.seglog.metadata.state;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.shard.HistoryRecord;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +16,16 @@ import org.jspecify.annotations.Nullable;
  * and above the horizon. From command version 4, an issue time in the future is stored as the
  * shard's time, so that no client and no single clock can raise the horizon above other requests.
  */
-final class RequestHistory {
+public final class RequestHistory {
+  /** The heap of an entry in each of the three histories of a shard. */
+  public static final int BYTES_PER_ENTRY_LIMIT = 3 * TimeOrderedTable.estimateRowBytes(1);
+
   static final ErrorCode SUCCESS = ErrorCode.ERROR_CODE_UNSPECIFIED;
 
-  /** Entries that are kept regardless of age, so that a quiet shard tolerates any clock skew. */
+  /**
+   * Entries that are kept regardless of age if the limit allows, so that a quiet shard tolerates
+   * any clock skew.
+   */
   static final int MIN_ENTRY_COUNT = 1024;
 
   private static final int MAX_ENTRY_COUNT = 65_536;
@@ -34,13 +34,11 @@ final class RequestHistory {
   /** How far a stored time may be ahead of the shard's time. */
   private static final long MAX_SKEW_MILLIS = TimeUnit.SECONDS.toMillis(5);
 
-  private record Entry(long issuedAtMillis, long key, ErrorCode code) {}
+  /** The first command version whose entry limit may be below 4,096. */
+  private static final int LOW_LIMIT_COMMAND_VERSION = 5;
 
-  private static final Comparator<Entry> EVICTION_ORDER =
-      Comparator.comparingLong(Entry::issuedAtMillis).thenComparingLong(Entry::key);
-
-  private final LongObjectMap<Entry> entriesByKey = new LongObjectHashMap<>();
-  private final PriorityQueue<Entry> evictionQueue = new PriorityQueue<>(EVICTION_ORDER);
+  /** The only value of a row is the number of its outcome. */
+  private TimeOrderedTable entries = new TimeOrderedTable(1);
 
   /** Every evicted entry was issued before this time. */
   private long horizonMillis;
@@ -52,8 +50,7 @@ final class RequestHistory {
     horizonMillis = record.getHorizonMillis();
     for (int index = 0; index < record.getKeysCount(); index++) {
       addEntry(
-          new Entry(
-              record.getIssueTimesMillis(index), record.getKeys(index), record.getCodes(index)));
+          record.getKeys(index), record.getIssueTimesMillis(index), record.getCodesValue(index));
     }
   }
 
@@ -64,8 +61,14 @@ final class RequestHistory {
 
   /** Returns the recorded outcome, which is {@link #SUCCESS} or the code of a refusal. */
   @Nullable ErrorCode findOutcome(long key) {
-    Entry entry = entriesByKey.get(key);
-    return entry == null ? null : entry.code();
+    int row = entries.findRow(key);
+    return row == TimeOrderedTable.ABSENT
+        ? null
+        : ErrorCode.forNumber((int) entries.getValue(row, 0));
+  }
+
+  long getSizeBytes() {
+    return entries.getSizeBytes();
   }
 
   /**
@@ -78,7 +81,7 @@ final class RequestHistory {
     long maxMillis = Long.MAX_VALUE;
     if (context.hasTopicRules() && horizonMillis > context.timeMillis() - MAX_AGE_MILLIS) {
       maxMillis = context.timeMillis() + MAX_SKEW_MILLIS;
-    } else if (evictionQueue.size() >= getMaxEntryCount(context) / 2) {
+    } else if (entries.getRowCount() >= getMaxEntryCount(context) / 2) {
       maxMillis = context.timeMillis() + MAX_AGE_MILLIS;
     }
     return issuedAtMillis >= horizonMillis && issuedAtMillis <= maxMillis
@@ -91,44 +94,41 @@ final class RequestHistory {
 
   void recordOutcome(long key, long issuedAtMillis, ErrorCode code, CommandContext context) {
     removeFutureTimes(context);
-    if (!entriesByKey.containsKey(key)) {
-      addEntry(new Entry(limitTime(issuedAtMillis, context), key, code));
+    if (findOutcome(key) == null) {
+      addEntry(key, limitTime(issuedAtMillis, context), code.getNumber());
     }
     long expiryMillis =
         (context.hasTopicRules() ? context.earliestMillis() : context.timeMillis())
             - MAX_AGE_MILLIS;
-    while (evictionQueue.size() > getMaxEntryCount(context)
-        || (evictionQueue.size() > MIN_ENTRY_COUNT
-            && evictionQueue.element().issuedAtMillis() < expiryMillis)) {
-      Entry evicted = evictionQueue.remove();
-      entriesByKey.remove(evicted.key());
-      horizonMillis =
-          Math.max(horizonMillis, Expiry.computeExpiryMillis(evicted.issuedAtMillis(), 1));
+    while (entries.getRowCount() > getMaxEntryCount(context)
+        || (entries.getRowCount() > MIN_ENTRY_COUNT && entries.getTime(0) < expiryMillis)) {
+      horizonMillis = Math.max(horizonMillis, Expiry.computeExpiryMillis(entries.getTime(0), 1));
+      entries.removeRow(0);
     }
   }
 
   /** Returns a task that sorts and encodes the current entries. */
   Supplier<HistoryRecord> captureRecord() {
-    var entries = new ArrayList<>(evictionQueue);
+    TimeOrderedTable capturedEntries = entries.copyTable();
     long capturedHorizonMillis = horizonMillis;
-    return () -> createRecord(entries, capturedHorizonMillis);
+    return () -> createRecord(capturedEntries.copyTable(), capturedHorizonMillis);
   }
 
-  private static HistoryRecord createRecord(List<Entry> entries, long horizonMillis) {
+  private static HistoryRecord createRecord(TimeOrderedTable entries, long horizonMillis) {
     var record = HistoryRecord.newBuilder().setHorizonMillis(horizonMillis);
-    entries.stream()
-        .sorted(EVICTION_ORDER)
-        .forEach(entry ->
-            record
-                .addKeys(entry.key())
-                .addIssueTimesMillis(entry.issuedAtMillis())
-                .addCodes(entry.code()));
+    for (; entries.getRowCount() > 0; entries.removeRow(0)) {
+      record
+          .addKeys(entries.getKey(0))
+          .addIssueTimesMillis(entries.getTime(0))
+          .addCodesValue((int) entries.getValue(0, 0));
+    }
     return record.build();
   }
 
   private static int getMaxEntryCount(CommandContext context) {
     long limit = context.maxHistoryEntryCount();
-    return limit == 0 ? MAX_ENTRY_COUNT : Math.clamp(limit, 4 * MIN_ENTRY_COUNT, MAX_ENTRY_COUNT);
+    int minCount = context.version() < LOW_LIMIT_COMMAND_VERSION ? 4 * MIN_ENTRY_COUNT : 1;
+    return limit == 0 ? MAX_ENTRY_COUNT : Math.clamp(limit, minCount, MAX_ENTRY_COUNT);
   }
 
   /** Repairs the times that an earlier command version, or a wrong upper bound, has admitted. */
@@ -138,12 +138,15 @@ final class RequestHistory {
       horizonMillis = context.timeMillis() - MAX_AGE_MILLIS;
     }
     if (isInFuture(maxIssuedAtMillis, context)) {
-      List<Entry> entries = List.copyOf(evictionQueue);
-      evictionQueue.clear();
+      TimeOrderedTable oldEntries = entries;
+      entries = new TimeOrderedTable(1);
       maxIssuedAtMillis = 0;
-      entries.forEach(entry ->
-          addEntry(
-              new Entry(limitTime(entry.issuedAtMillis(), context), entry.key(), entry.code())));
+      for (int row = 0; row < oldEntries.getRowCount(); row++) {
+        addEntry(
+            oldEntries.getKey(row),
+            limitTime(oldEntries.getTime(row), context),
+            oldEntries.getValue(row, 0));
+      }
     }
   }
 
@@ -155,9 +158,8 @@ final class RequestHistory {
     return context.hasTopicRules() && timeMillis > context.timeMillis() + MAX_SKEW_MILLIS;
   }
 
-  private void addEntry(Entry entry) {
-    maxIssuedAtMillis = Math.max(maxIssuedAtMillis, entry.issuedAtMillis());
-    entriesByKey.put(entry.key(), entry);
-    evictionQueue.add(entry);
+  private void addEntry(long key, long issuedAtMillis, long codeNumber) {
+    maxIssuedAtMillis = Math.max(maxIssuedAtMillis, issuedAtMillis);
+    entries.putRow(key, issuedAtMillis, codeNumber);
   }
 }

@@ -73,6 +73,10 @@ public final class ShardState {
     return topics;
   }
 
+  public long getHistoryBytes() {
+    return topicCommands.getHistoryBytes();
+  }
+
   public SealTimes getSealTimes() {
     return sealTimes;
   }

@@ -50,6 +50,10 @@ final class TopicCommands {
             .setDeletes(deleteRecord.get());
   }
 
+  long getHistoryBytes() {
+    return creates.getSizeBytes() + alters.getSizeBytes() + deletes.getSizeBytes();
+  }
+
   boolean isCreateDecided(CreateTopic create) {
     TopicId topicId = TopicId.fromKey(create.getTopicId());
     return topics.containsTopic(topicId) || creates.findOutcome(computeCreateKey(topicId)) != null;

@@ -91,6 +91,22 @@ class TopicCommandsTest {
     assertFailure(shard.executeOperation(create), ErrorCode.OUTCOME_UNKNOWN);
   }
 
+  @ParameterizedTest
+  @CsvSource({"4, 200, true", "5, 200, false", "5, 100, true"})
+  void appliesHistoryLimitBelow4096FromVersion5(int version, int churnCount, boolean isRemembered) {
+    shard.commandVersion = version;
+    shard.maxHistoryEntryCount = 128;
+    shard.executeOperation(create);
+    shard.removeTopic(topicId);
+    shard.timeMillis++;
+    for (int count = 0; count < churnCount; count++) {
+      shard.timeMillis++;
+      shard.removeTopic(shard.createTopic("other", 1));
+    }
+
+    assertThat(shard.executeOperation(create).isSuccess()).isEqualTo(isRemembered);
+  }
+
   @Test
   void churnWithFutureIssueTimesDoesNotBlockOtherRequesters() {
     shard.maxHistoryEntryCount = 4096;

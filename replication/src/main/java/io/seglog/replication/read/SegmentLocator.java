@@ -31,11 +31,11 @@ final class SegmentLocator {
   private final ShardMonitor shardMonitor;
 
   private final Clock clock;
-  private final LruCache<RangeId, CachedSegment> cachedSegments =
-      new LruCache<>(CACHE_SIZE_BYTES, _ -> ENTRY_SIZE_BYTES);
+  private final LruCache<RangeId, CachedSegment> cachedSegments;
 
   SegmentLocator(Environment environment, MetadataService metadata) {
     clock = environment.clock();
+    cachedSegments = new LruCache<>(environment, CACHE_SIZE_BYTES, _ -> ENTRY_SIZE_BYTES);
     shardMonitor = new ShardMonitor(environment, metadata, "read_shortened_listings");
   }
 

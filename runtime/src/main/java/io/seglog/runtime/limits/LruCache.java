@@ -44,6 +44,15 @@ public final class LruCache<K, V> implements MemoryTree.Cache {
     limitBytes = maxSizeBytes;
   }
 
+  /** Returns the owner of a cache that several threads use while they hold {@code lock}. */
+  public static Executor createLockedExecutor(Object lock) {
+    return task -> {
+      synchronized (lock) {
+        task.run();
+      }
+    };
+  }
+
   public @Nullable V findValue(K key) {
     return values.get(key);
   }

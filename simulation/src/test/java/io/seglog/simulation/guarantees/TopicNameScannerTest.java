@@ -4,6 +4,8 @@ import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.TopicId;
+import io.seglog.runtime.memory.MemoryTree;
+import io.seglog.runtime.metrics.Metrics;
 import io.seglog.security.SharedTopicNames;
 import io.seglog.security.TopicNameProbe;
 import io.seglog.server.TopicNameScanners;
@@ -14,7 +16,8 @@ import org.junit.jupiter.api.Test;
 /** After a failed lookup, the active segments supply a topic's name for access rules. */
 class TopicNameScannerTest {
   private final ClusterFixture fixture = new ClusterFixture(3, 1, settings -> settings);
-  private final TopicNameProbe probe = new TopicNameProbe(new SharedTopicNames());
+  private final TopicNameProbe probe =
+      new TopicNameProbe(new SharedTopicNames(new MemoryTree(new Metrics())));
 
   @BeforeEach
   void attachScanners() {
