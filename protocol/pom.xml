@@ -55,6 +55,8 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- The plugin leaves the classes of deleted messages behind, which then do not compile. -->
+          <outputDirectory>${project.build.directory}/generated-sources/protobuf-${project.version}</outputDirectory>
         </configuration>
         <executions>
           <execution>

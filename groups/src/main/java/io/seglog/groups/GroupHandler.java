@@ -2,9 +2,12 @@ package io.seglog.groups;
 
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupName;
+import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.function.Consumer;
@@ -21,9 +24,7 @@ public final class GroupHandler {
           groups.sendHeartbeat(
               call.getRequest().toBuilder().setClientHost(clientHost).build(), call::sendResult);
         });
-    rpc.registerMethod(
-        GroupMethods.COMMIT_OFFSETS,
-        call -> groups.commitOffsets(call.getRequest(), call::sendResult));
+    rpc.registerMethod(GroupMethods.COMMIT_OFFSETS, call -> commitOffsets(groups, call));
     rpc.registerMethod(
         GroupMethods.FETCH_OFFSETS,
         call -> groups.fetchOffsets(call.getRequest(), call::sendResult));
@@ -32,6 +33,37 @@ public final class GroupHandler {
         call -> groups.describeGroup(call.getRequest().getGroup(), call::sendResult));
     rpc.registerMethod(GroupMethods.DELETE_GROUP, call -> deleteGroup(groups, call));
     rpc.registerMethod(GroupMethods.LIST_GROUPS, call -> groups.listGroups(call::sendResult));
+  }
+
+  /**
+   * A coordinator that has loaded a member lacks its last sequence. The member has one commit in
+   * flight, so one that it still awaits after the coordinator has issued a ticket is its latest.
+   */
+  private static void commitOffsets(
+      GroupService groups, RpcCall<GroupCommitRequest, GroupOffsetsResponse> call) {
+    GroupCommitRequest request = call.getRequest();
+    Consumer<Result<GroupOffsetsResponse>> respond = call::sendResult;
+    Consumer<CommitTicket> confirmAndCommit =
+        ticket ->
+            call.runIfAwaited(() ->
+                groups.commitOffsets(
+                    request.toBuilder().setTicket(ticket).build(),
+                    result ->
+                        respond.accept(
+                            result.hasErrorCode(ErrorCode.STALE_EPOCH)
+                                ? Result.ofFailure(
+                                    ErrorCode.NOT_COORDINATOR, "the group has moved again")
+                                : result)));
+    groups.commitOffsets(
+        request,
+        result -> {
+          if (request.hasMember() && result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+            groups.fetchTicket(
+                request.getGroup(), Result.forwardFailure(respond, confirmAndCommit));
+          } else {
+            respond.accept(result);
+          }
+        });
   }
 
   /** Clients before release 0.3 send no ticket. They repeat the request after a disconnect. */

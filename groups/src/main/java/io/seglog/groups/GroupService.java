@@ -3,11 +3,10 @@ package io.seglog.groups;
 import com.google.protobuf.MessageLite;
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.coordinator.GroupCoordinator;
-import io.seglog.groups.coordinator.GroupHandover;
+import io.seglog.groups.coordinator.GroupMover;
 import io.seglog.groups.query.DefaultOffsetReader;
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.LagReader;
-import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.membership.Member;
 import io.seglog.protocol.GroupMethods;
@@ -134,8 +133,8 @@ public final class GroupService {
     return locator;
   }
 
-  public GroupHandover getHandover() {
-    return coordinator.getHandover();
+  public GroupMover getMover() {
+    return coordinator.getMover();
   }
 
   /** Returns this broker's coordinator, for Kafka clients, which connect to it directly. */
@@ -165,17 +164,7 @@ public final class GroupService {
 
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    fetchMethod.callCoordinator(
-        request.getGroup(),
-        request,
-        result -> {
-          if (result.hasErrorCode(ErrorCode.UNSUPPORTED)) {
-            // A coordinator of release 0.1 does not serve fetches.
-            new OffsetReader(shards).fetchOffsets(request, callback);
-          } else {
-            callback.accept(result);
-          }
-        });
+    fetchMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
   /** As {@link DefaultOffsetReader#addDefaultOffsets}. */
@@ -223,17 +212,22 @@ public final class GroupService {
     deleteMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
-  /** Converts {@code nanoTime} on this broker's clock to a ticket of the group's coordinator. */
-  void fetchTicket(String group, long nanoTime, Consumer<Result<CommitTicket>> callback) {
+  /** Reports a ticket of the group's coordinator, for requests that have not been sent yet. */
+  void fetchTicket(String group, Consumer<Result<CommitTicket>> callback) {
     commitOffsets(
         GroupCommitRequest.newBuilder().setGroup(group).build(),
+        result -> callback.accept(result.map(GroupOffsetsResponse::getTicket)));
+  }
+
+  /** Converts {@code nanoTime} on this broker's clock to a ticket of the group's coordinator. */
+  void fetchTicket(String group, long nanoTime, Consumer<Result<CommitTicket>> callback) {
+    fetchTicket(
+        group,
         result -> {
           long ageNanos = shards.environment().clock().getNanoTime() - nanoTime;
           callback.accept(
-              result
-                  .map(GroupOffsetsResponse::getTicket)
-                  .map(
-                      ticket -> ticket.toBuilder().setNanos(ticket.getNanos() - ageNanos).build()));
+              result.map(
+                  ticket -> ticket.toBuilder().setNanos(ticket.getNanos() - ageNanos).build()));
         });
   }
 

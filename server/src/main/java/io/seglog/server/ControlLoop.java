@@ -65,7 +65,6 @@ public record ControlLoop(
                 membership::isReady,
                 new IsolationDetector(environment, membership, membership.getShardMap())),
             settings);
-    groups.getLocalCoordinator().startPersistence(broker.disk(), broker.host());
     GroupHandler.registerMethods(rpc, groups);
     return new ControlLoop(
         environment, rpc, membership, shardHost, shardServer, router, topicAdmin, groups);

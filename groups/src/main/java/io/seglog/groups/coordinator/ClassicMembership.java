@@ -21,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.ApiException;
@@ -47,12 +46,6 @@ public final class ClassicMembership {
   private static final MemberClient HEARTBEAT_CLIENT = new MemberClient("", "", 4);
 
   private static final MemberClient LEAVE_CLIENT = new MemberClient("", "", 3);
-
-  /** Clients that send this JoinGroup version keep their id after {@code REBALANCE_IN_PROGRESS}. */
-  private static final int FIRST_JOIN_VERSION_WITH_RETAINED_ID = 5;
-
-  /** A dynamic member's id is its client id, a hyphen and a UUID. */
-  private static final int MEMBER_ID_SUFFIX_LENGTH = 37;
 
   /** A report can be lost, but an assignor may also omit a topic on purpose. */
   private static final int MAX_OMISSION_REPORT_COUNT = 3;
@@ -144,7 +137,6 @@ public final class ClassicMembership {
           if (response.errorCode() == Errors.NONE.code()) {
             group.getMembers().setSubscription(response.memberId(), subscription);
             GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
-            member.isUnvalidated = false;
             member.joinBrokerId = group.getLocalBrokerId();
             member.needsUnmodifiedAssignment = ClassicPayloads.needsUnmodifiedAssignment(request);
             member.ownedTopics =
@@ -188,25 +180,20 @@ public final class ClassicMembership {
         });
   }
 
-  /** Responds once the shards know that a copy of the group, which has the member, is outdated. */
-  public void leaveGroup(
-      MemberClient client,
-      LeaveGroupRequestData request,
-      Consumer<LeaveGroupResponseData> callback) {
+  public LeaveGroupResponseData leaveGroup(MemberClient client, LeaveGroupRequestData request) {
     LeaveGroupResponseData response = group.getStateMachine().applyClassicLeave(client, request);
     group.removeDepartedMembers();
-    group.getTopics().flushAvailableSessions(() -> callback.accept(response));
+    return response;
   }
 
-  void handleForwardedLeave(ClassicLeaveRequest request, Consumer<Errors> callback) {
+  Errors handleForwardedLeave(ClassicLeaveRequest request) {
     var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(request.getMemberId());
+    var leave =
+        new LeaveGroupRequestData().setGroupId(request.getGroup()).setMembers(List.of(identity));
     try {
-      leaveGroup(
-          LEAVE_CLIENT,
-          new LeaveGroupRequestData().setGroupId(request.getGroup()).setMembers(List.of(identity)),
-          response -> callback.accept(new LeaveGroupResponse(response).error()));
+      return new LeaveGroupResponse(leaveGroup(LEAVE_CLIENT, leave)).error();
     } catch (ApiException e) {
-      callback.accept(Errors.forException(e));
+      return Errors.forException(e);
     }
   }
 
@@ -230,7 +217,6 @@ public final class ClassicMembership {
     if (response.getKafkaErrorCode() == Errors.NONE.code()) {
       checkAssignment(member.getMemberId(), request.getToleratesUnavailableRanges(), response);
       GroupMembers.MemberState state = group.getMembers().getMember(member.getMemberId());
-      state.hasRefusedCommit &= response.getKafkaErrorCode() != Errors.NONE.code();
       if (request.getToleratesUnavailableRanges()) {
         // No broker forwards the heartbeats of these libraries.
         state.joinBrokerId = group.getLocalBrokerId();
@@ -334,39 +320,17 @@ public final class ClassicMembership {
     }
   }
 
-  /** A copy has the empty ranges of a topic only once a member has received its assignment. */
-  private void requestCopyForFirstReader(String memberId) {
-    GroupMembers members = group.getMembers();
-    if (!members.getSubscription(memberId).topics().stream().allMatch(members::hasKafkaReader)) {
-      group.requestCopyUpdate();
-    }
-  }
-
   /**
    * A join without a member id may be that of a fenced member, and the rebalance would then wait
    * for its former id. Fenced members own no ranges, so all of them are removed. One that has kept
    * its id gets {@code UNKNOWN_MEMBER_ID}, and joins with a new one.
-   *
-   * <p>Java up to 2.2 and kafka-python 2.0 drop their id after any refused commit. A join of such a
-   * version also removes the refused members with its client id, which is their ids' prefix.
    */
   private void resolveFencedMembers(MemberClient client, String joiningMemberId) {
     if (!joiningMemberId.isEmpty()) {
-      group
-          .getMembers()
-          .findMember(joiningMemberId)
-          .ifPresent(member -> {
-            member.isFenced = false;
-            member.hasRefusedCommit = false;
-          });
+      group.getMembers().findMember(joiningMemberId).ifPresent(member -> member.isFenced = false);
       return;
     }
-    Predicate<String> mayBeDiscarded =
-        memberId ->
-            client.requestVersion() < FIRST_JOIN_VERSION_WITH_RETAINED_ID
-                && memberId.length() == client.clientId().length() + MEMBER_ID_SUFFIX_LENGTH
-                && memberId.startsWith(client.clientId());
-    for (String memberId : group.getMembers().listFencedMemberIds(mayBeDiscarded)) {
+    for (String memberId : group.getMembers().listFencedMemberIds()) {
       group.getMembers().getMember(memberId).isFenced = false;
       if (group.getStateMachine().listClassicMemberIds().contains(memberId)) {
         var identity = new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId);
@@ -567,7 +531,6 @@ public final class ClassicMembership {
                 var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
                 releaseDeletedTopics(member, withheldTopics);
                 member.withheldTopics = withheldTopics;
-                requestCopyForFirstReader(memberId);
                 member.hasClassicAssignment = true;
                 callback.accept(
                     response.setAssignment(
@@ -669,7 +632,6 @@ public final class ClassicMembership {
         future.thenAccept(
             eventLoop.bindCallback(response -> {
               waitingRequests.remove(key, failRequest);
-              // A snapshot of the group lacks what the callback would record.
               callback.accept(
                   group.isDiscarded()
                       ? errorFactory.apply(Errors.NOT_COORDINATOR.code())

@@ -1,11 +1,13 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.ShardAccess;
+import io.seglog.groups.store.GroupShards;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.GroupTopic;
-import io.seglog.protocol.message.OffsetSessionSnapshot;
+import io.seglog.protocol.message.MembershipVersion;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryKind;
@@ -14,6 +16,7 @@ import io.seglog.runtime.rpc.RpcNode;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the groups of one coordinator share.
@@ -29,7 +32,7 @@ record CoordinatorContext(
     MemoryAccount memory,
     CommitOrderCache commitOrders,
     RestartMarkCache restartMarkCache,
-    CopyTombstones copyTombstones,
+    GroupShards groupShards,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
     LongAdder fencedGroupCount,
@@ -50,7 +53,7 @@ record CoordinatorContext(
         memory,
         new CommitOrderCache(memory.getLimitBytes() / 16),
         new RestartMarkCache(shards.environment(), locator, rpc, memory.getLimitBytes() / 16),
-        new CopyTombstones(memory.getLimitBytes() / 64),
+        new GroupShards(shards.environment(), shards.metadata(), locator.isolation()::listShardIds),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(
@@ -88,18 +91,30 @@ record CoordinatorContext(
         && now.getNanos() - ticket.getNanos() >= 0;
   }
 
-  OffsetSession resumeSession(OffsetSessionSnapshot snapshot) {
-    return OffsetSession.resumeSession(
-        getEventLoop(), shards.metadata(), snapshot, retentionMillis, ShardAccess.TIMEOUT_NANOS);
+  /** Opens a session for no members, which makes all stored ones outdated. */
+  void openSession(GroupTopic key, Consumer<Result<OffsetSession>> callback) {
+    openSession(key, MembershipVersion.getDefaultInstance(), null, callback);
   }
 
-  void openSession(GroupTopic key, Consumer<Result<OffsetSession>> callback) {
+  /** {@code restoredOutageCount} is null unless restored members have used the topic before. */
+  void openSession(
+      GroupTopic key,
+      MembershipVersion membership,
+      @Nullable Long restoredOutageCount,
+      Consumer<Result<OffsetSession>> callback) {
+    var advance =
+        AdvanceGroupEpoch.newBuilder()
+            .setKey(key)
+            .setCoordinatorId(locator.membership().getLocalMember().getBrokerId())
+            .setRetentionMillis(retentionMillis)
+            .setMembership(membership);
+    if (restoredOutageCount != null) {
+      advance.setRestoredOutageCount(restoredOutageCount);
+    }
     OffsetSession.openSession(
         shards.environment(),
         shards.metadata(),
-        key,
-        locator.membership().getLocalMember().getBrokerId(),
-        retentionMillis,
+        advance.build(),
         ShardAccess.TIMEOUT_NANOS,
         callback);
   }

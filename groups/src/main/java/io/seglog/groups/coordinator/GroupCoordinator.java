@@ -19,12 +19,11 @@ import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupOffsetsResponse;
-import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
-import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -33,7 +32,7 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class GroupCoordinator {
   private final CoordinatorContext context;
-  private final GroupHandover handover;
+  private final GroupMover mover;
   private final GroupTable table;
   private final GroupDeleter deleter;
   private final MemberConnections memberConnections;
@@ -41,23 +40,18 @@ public final class GroupCoordinator {
   public GroupCoordinator(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     context = CoordinatorContext.createContext(rpc, shards, locator, settings);
-    handover = new GroupHandover(context, settings, rpc);
-    table = handover.getTable();
+    mover = new GroupMover(context, settings, rpc);
+    table = mover.getTable();
     deleter = new GroupDeleter(context, this);
     memberConnections = new MemberConnections(context.memory().getLimitBytes() / 16);
-  }
-
-  /** As {@link GroupHintFile#startPersistence}. Call it before the first request. */
-  public void startPersistence(Disk disk, Host host) {
-    new GroupHintFile(context, table, disk, host).startPersistence();
   }
 
   public MemberConnections getMemberConnections() {
     return memberConnections;
   }
 
-  public GroupHandover getHandover() {
-    return handover;
+  public GroupMover getMover() {
+    return mover;
   }
 
   /** Returns whether the group is here, which it may still be after its coordinator has changed. */
@@ -70,7 +64,7 @@ public final class GroupCoordinator {
     findGroupIfConnected(name, result -> callback.accept(result.flatMap(_ -> useGroup(name))));
   }
 
-  /** Reports the group if it is in the memory of this or an earlier coordinator. */
+  /** Reports the group if it is in memory, or its shard has members. */
   public void findGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
     table.findGroup(
         name,
@@ -85,46 +79,31 @@ public final class GroupCoordinator {
 
   public void handleHeartbeat(
       GroupHeartbeatRequest request, Consumer<Result<GroupHeartbeatResponse>> callback) {
-    acquireGroup(
+    handleMemberRequest(
         request.getGroup(),
-        result ->
-            callback.accept(
-                result.flatMap(
-                    group -> group.getConsumerMembership().handleNativeHeartbeat(request))));
+        group -> group.getConsumerMembership().handleNativeHeartbeat(request),
+        callback);
   }
 
   public void handleClassicHeartbeat(
       ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
-    acquireGroup(
+    handleMemberRequest(
         request.getGroup(),
-        result ->
-            callback.accept(
-                result.map(group -> group.getClassicMembership().handleHeartbeat(request))));
+        group -> Result.ofValue(group.getClassicMembership().handleHeartbeat(request)),
+        callback);
   }
 
   /** Refuses a delayed request of a member that has since moved to another broker. */
   public void handleClassicLeave(
       ClassicLeaveRequest request, Consumer<Result<ClassicLeaveResponse>> callback) {
-    Consumer<Errors> respond =
-        error ->
-            callback.accept(
-                Result.ofValue(
-                    ClassicLeaveResponse.newBuilder().setKafkaErrorCode(error.code()).build()));
-    acquireGroup(
+    handleMemberRequest(
         request.getGroup(),
-        Result.forwardFailure(
-            callback,
-            group -> {
-              if (group
-                  .getMembers()
-                  .usesOtherBroker(request.getMemberId(), request.getReceiverId())) {
-                respond.accept(Errors.NOT_COORDINATOR);
-              } else if (request.getLeaveEpoch() < 0) {
-                respond.accept(group.getConsumerMembership().handleForwardedLeave(request));
-              } else {
-                group.getClassicMembership().handleForwardedLeave(request, respond);
-              }
-            }));
+        group ->
+            Result.ofValue(
+                ClassicLeaveResponse.newBuilder()
+                    .setKafkaErrorCode(applyLeave(group, request).code())
+                    .build()),
+        callback);
   }
 
   public void commitOffsets(
@@ -139,22 +118,17 @@ public final class GroupCoordinator {
                       GroupOffsetsResponse.newBuilder().setTicket(createCurrentTicket()).build())));
       return;
     }
-    Consumer<Result<HostedGroup>> commit =
-        Result.forwardFailure(
-            callback, group -> new OffsetCommit(context, group, request).commitOffsets(callback));
     acquireGroup(
         request.getGroup(),
-        result -> {
-          if (result.isSuccess()
-              && !request.hasMember()
-              && result.getValue().isInherited()
-              && !result.getValue().isActive()) {
-            // Tickets need an epoch that names this broker, and no member relies on the old one.
-            table.retireGroup(result.getValue(), _ -> commit.accept(useGroup(request.getGroup())));
-          } else {
-            commit.accept(result);
-          }
-        });
+        Result.forwardFailure(
+            callback,
+            group -> {
+              if (needsTicket(group, request)) {
+                callback.accept(Result.ofFailure(CommitOrder.OVERTAKEN));
+              } else {
+                new OffsetCommit(context, group, request).commitOffsets(callback);
+              }
+            }));
   }
 
   /**
@@ -255,6 +229,33 @@ public final class GroupCoordinator {
       deleter.checkEarlierMembers(
           name, result -> callback.accept(result.hasErrorCode(ErrorCode.COORDINATOR_LOADING)));
     }
+  }
+
+  private <R> void handleMemberRequest(
+      String name, Function<HostedGroup, Result<R>> handler, Consumer<Result<R>> callback) {
+    acquireGroup(
+        name,
+        Result.forwardFailure(
+            callback, group -> group.respondAfterWrite(handler.apply(group), callback)));
+  }
+
+  private static Errors applyLeave(HostedGroup group, ClassicLeaveRequest request) {
+    if (group.getMembers().usesOtherBroker(request.getMemberId(), request.getReceiverId())) {
+      return Errors.NOT_COORDINATOR;
+    }
+    return request.getLeaveEpoch() < 0
+        ? group.getConsumerMembership().handleForwardedLeave(request)
+        : group.getClassicMembership().handleForwardedLeave(request);
+  }
+
+  /** A native member's first commit here could be a delayed copy of one before its last. */
+  private static boolean needsTicket(HostedGroup group, GroupCommitRequest request) {
+    return !request.hasTicket()
+        && group
+            .getMembers()
+            .findMember(request.getMember().getMemberId())
+            .filter(member -> member.commitOrder.needsTicket())
+            .isPresent();
   }
 
   private void findGroupIfConnected(String name, Consumer<Result<Optional<HostedGroup>>> callback) {

@@ -143,12 +143,6 @@ final class GroupDeleter {
                       entries.stream().anyMatch(entry -> entry.getOffsetCount() > 0);
                   Consumer<Result<Empty>> finish =
                       result -> {
-                        if (result.isSuccess()) {
-                          openEntries.forEach(entry ->
-                              context
-                                  .copyTombstones()
-                                  .recordEndOfReads(entry.session().getWriter()));
-                        }
                         openEntries.forEach(this::closeEntry);
                         callback.accept(result.map(_ -> hasOffsets));
                       };

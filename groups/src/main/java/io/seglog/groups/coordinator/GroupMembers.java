@@ -4,15 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.MemberSnapshot;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
@@ -72,15 +72,6 @@ final class GroupMembers {
      * may then drop its member id without a LeaveGroup.
      */
     boolean isFenced;
-
-    /**
-     * Whether a commit was refused for a deleted or withheld topic since the member's last join or
-     * successful heartbeat. An older client then drops its member id without a LeaveGroup.
-     */
-    boolean hasRefusedCommit;
-
-    /** Whether the member is known only from a copy that no shard has validated. */
-    boolean isUnvalidated;
 
     /** Whether the member has sent no KIP-848 heartbeat since it came from another coordinator. */
     boolean awaitsFirstHeartbeat;
@@ -149,16 +140,13 @@ final class GroupMembers {
       isFenced = needsUnmodifiedAssignment;
       return isFenced ? Errors.ILLEGAL_GENERATION : Errors.REBALANCE_IN_PROGRESS;
     }
-
-    /** As {@link #refuseDeletedTopic}, for a commit. */
-    Errors refuseCommit() {
-      hasRefusedCommit = true;
-      return refuseDeletedTopic();
-    }
   }
 
   private final HostedGroup group;
   private final Map<String, MemberState> membersById = new LinkedHashMap<>();
+
+  /** The members that may have changed or departed since {@link #takeSnapshots}. */
+  private final Set<String> accessedIds = new LinkedHashSet<>();
 
   GroupMembers(HostedGroup group) {
     this.group = group;
@@ -166,12 +154,21 @@ final class GroupMembers {
 
   /** Call this only for a member id that the state machine has accepted. */
   MemberState getMember(String memberId) {
+    accessedIds.add(memberId);
     return membersById.computeIfAbsent(
         memberId, _ -> new MemberState(group.getMemory().openChild(0), group.getNanoTime()));
   }
 
   Optional<MemberState> findMember(String memberId) {
-    return Optional.ofNullable(membersById.get(memberId));
+    return membersById.containsKey(memberId) ? Optional.of(getMember(memberId)) : Optional.empty();
+  }
+
+  boolean isEmpty() {
+    return membersById.isEmpty();
+  }
+
+  boolean hasClassicMember() {
+    return membersById.values().stream().anyMatch(member -> member.hasClassicAssignment);
   }
 
   boolean usesKafkaConsumerProtocol(String memberId) {
@@ -233,6 +230,7 @@ final class GroupMembers {
   }
 
   void recordDeletedTopic(String name) {
+    accessedIds.addAll(membersById.keySet());
     for (MemberState member : membersById.values()) {
       if (member.hasClassicAssignment
           && member.subscription.topics().contains(name)
@@ -266,12 +264,9 @@ final class GroupMembers {
             subscription.topics().contains(name) || !subscription.pattern().isEmpty());
   }
 
-  /** Includes each member with a refused commit whose id matches {@code mayBeDiscarded}. */
-  List<String> listFencedMemberIds(Predicate<String> mayBeDiscarded) {
+  List<String> listFencedMemberIds() {
     return membersById.entrySet().stream()
-        .filter(entry ->
-            entry.getValue().isFenced
-                || (entry.getValue().hasRefusedCommit && mayBeDiscarded.test(entry.getKey())))
+        .filter(entry -> entry.getValue().isFenced)
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -280,47 +275,57 @@ final class GroupMembers {
     for (String memberId : List.copyOf(membersById.keySet())) {
       if (!memberIds.contains(memberId)) {
         MemberState member = requireNonNull(membersById.remove(memberId));
+        accessedIds.add(memberId);
         member.memory.close();
         member.getKafkaTopics().forEach(group.getTopics()::recordDeparture);
       }
     }
   }
 
-  List<MemberSnapshot> takeSnapshots(long nowNanos) {
-    var snapshots = new ArrayList<MemberSnapshot>();
-    membersById.forEach((memberId, member) -> {
-      var snapshot =
-          MemberSnapshot.newBuilder()
-              .setMemberId(memberId)
-              .addAllTopics(member.subscription.topics())
-              .setPattern(member.subscription.pattern())
-              .setSizeBytes(member.subscription.sizeBytes())
-              .addAllWithheldTopics(member.withheldTopics)
-              .addAllUnassignedTopics(member.unassignedTopics)
-              .addAllDeletedTopics(member.deletedTopics)
-              .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
-              .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
-              .setIsFenced(member.isFenced)
-              .setHasRefusedCommit(member.hasRefusedCommit)
-              .setNeedsMetadataRefresh(member.needsMetadataRefresh)
-              .setIsUnvalidated(member.isUnvalidated)
-              .setLastCommitSequence(member.lastCommitSequence)
-              .setCommitAgeNanos(member.commitOrder.computeCommitAgeNanos(nowNanos));
-      if (member.assignmentHistory != null) {
-        snapshot.setHistory(member.assignmentHistory.takeSnapshot());
-      }
-      if (member.joinBrokerId != null) {
-        snapshot.setJoinBrokerId(member.joinBrokerId);
-      }
-      if (member.latestStart != null) {
-        snapshot.setLatestStart(member.latestStart);
-      }
-      snapshots.add(snapshot.build());
-    });
-    return snapshots;
+  /**
+   * Visits the members that may have changed since the last call, or with {@code takesAll} all. One
+   * that has departed has no snapshot.
+   */
+  void takeSnapshots(boolean takesAll, BiConsumer<String, @Nullable MemberSnapshot> visitor) {
+    for (String memberId : takesAll ? membersById.keySet() : accessedIds) {
+      MemberState member = membersById.get(memberId);
+      visitor.accept(memberId, member == null ? null : takeSnapshot(memberId, member));
+    }
+    accessedIds.clear();
   }
 
-  void restoreSnapshot(MemberSnapshot snapshot, boolean isClassic, long nowNanos) {
+  /** {@code nanoTime} is after the members' last commit on an earlier coordinator. */
+  void recordTakeover(long nanoTime) {
+    membersById.values().forEach(member -> member.commitOrder.recordTakeover(nanoTime));
+  }
+
+  private static MemberSnapshot takeSnapshot(String memberId, MemberState member) {
+    var snapshot =
+        MemberSnapshot.newBuilder()
+            .setMemberId(memberId)
+            .addAllTopics(member.subscription.topics())
+            .setPattern(member.subscription.pattern())
+            .setSizeBytes(member.subscription.sizeBytes())
+            .addAllWithheldTopics(member.withheldTopics)
+            .addAllUnassignedTopics(member.unassignedTopics)
+            .addAllDeletedTopics(member.deletedTopics)
+            .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
+            .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
+            .setIsFenced(member.isFenced)
+            .setNeedsMetadataRefresh(member.needsMetadataRefresh);
+    if (member.assignmentHistory != null) {
+      snapshot.setHistory(member.assignmentHistory.takeSnapshot());
+    }
+    if (member.joinBrokerId != null) {
+      snapshot.setJoinBrokerId(member.joinBrokerId);
+    }
+    if (member.latestStart != null) {
+      snapshot.setLatestStart(member.latestStart);
+    }
+    return snapshot.build();
+  }
+
+  void restoreSnapshot(MemberSnapshot snapshot, boolean isClassic) {
     setSubscription(
         snapshot.getMemberId(),
         new Subscription(
@@ -336,13 +341,9 @@ final class GroupMembers {
     member.awaitsFirstHeartbeat = true;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
-    member.hasRefusedCommit = snapshot.getHasRefusedCommit();
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
     member.latestStart = snapshot.hasLatestStart() ? snapshot.getLatestStart() : null;
-    member.isUnvalidated = snapshot.getIsUnvalidated();
     member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
-    member.lastCommitSequence = snapshot.getLastCommitSequence();
-    member.commitOrder.restoreCommitAge(snapshot.getCommitAgeNanos(), nowNanos);
     if (snapshot.hasHistory()) {
       member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
       member.assignmentHistory.restoreSnapshot(snapshot.getHistory());

@@ -3,18 +3,13 @@ package io.seglog.groups.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.groups.statemachine.StateMachineFactory;
-import io.seglog.membership.Member;
-import io.seglog.protocol.Frames;
+import io.seglog.groups.store.StoredGroup;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.GroupRelease;
-import io.seglog.protocol.message.GroupReleaseRequest;
-import io.seglog.protocol.message.GroupSnapshot;
-import io.seglog.protocol.message.StateMachineSnapshot;
-import io.seglog.protocol.message.TopicSnapshot;
+import io.seglog.protocol.message.GroupHeader;
+import io.seglog.protocol.message.LoadGroupRequest;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.loop.SharedCallbacks;
@@ -27,35 +22,28 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The groups that this broker holds. It serves a group until the next coordinator takes it, and
- * asks the possible holders before it treats one of its own groups as new. Requests wait meanwhile,
- * in their order of arrival.
+ * The groups that this broker holds. It serves a group until the next coordinator has loaded it,
+ * and loads one of its own from the group's shard. Requests wait meanwhile, in their order of
+ * arrival.
  */
 final class GroupTable {
-  static final int MAX_SNAPSHOT_BYTES = Frames.MAX_SIZE_BYTES - 1024;
-
-  /** Far longer than gossip needs to announce a broker. */
-  private static final long NEXT_HOLDER_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
-
   private final CoordinatorContext context;
   private final Settings settings;
-  private final RpcNode rpc;
-  private final HolderSearch search;
-  private final CopyStore copies;
-  private final ReleaseCache releases;
   private final Runnable arrivalListener;
-  private final LongAdder inheritedGroupCount;
+  private final LongAdder loadedGroupCount;
   private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
-  private final Map<String, List<Consumer<Result<Empty>>>> waitersByName = new HashMap<>();
+  private final Map<String, List<Consumer<Result<Optional<HostedGroup>>>>> waitersByName =
+      new HashMap<>();
 
-  private final Map<String, BrokerInfo> nextHoldersByName = new HashMap<>();
+  /** The groups whose stored members are being removed, and what waits to load them. */
+  private final Map<String, List<Runnable>> removalWaitersByName = new HashMap<>();
 
   /** Created for the first group, so that other brokers do not load the library. */
   private @Nullable StateMachineFactory factory;
@@ -65,10 +53,6 @@ final class GroupTable {
     this.context = context;
     this.settings = settings;
     this.arrivalListener = arrivalListener;
-    this.rpc = rpc;
-    search = new HolderSearch(context, rpc);
-    copies = new CopyStore(context, rpc);
-    releases = new ReleaseCache(context.getEventLoop(), context.memory().getLimitBytes() / 4);
     rpc.registerMethod(
         KnownTopics.LIST_GROUP_TOPICS,
         call ->
@@ -78,9 +62,9 @@ final class GroupTable {
     Metrics metrics = context.shards().environment().metrics();
     metrics.registerGauge(
         "coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
-    inheritedGroupCount =
+    loadedGroupCount =
         metrics.registerCounter(
-            "group_handovers", "Groups received from another broker with their members.");
+            "group_handovers", "Groups loaded from their shards with their members.");
     context
         .locator()
         .isolation()
@@ -91,126 +75,87 @@ final class GroupTable {
     return groupsByName.values();
   }
 
-  CopyStore getCopies() {
-    return copies;
-  }
-
   Optional<HostedGroup> findLocalGroup(String name) {
     return Optional.ofNullable(groupsByName.get(name));
   }
 
-  /** Reports the group, or nothing if this broker is its coordinator and no broker holds it. */
+  /** Reports the group, or nothing if this broker is its coordinator and no members are stored. */
   void findGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
-    Consumer<Result<Empty>> waiter =
-        result -> callback.accept(result.map(_ -> findLocalGroup(name)));
-    if (groupsByName.containsKey(name) || waitersByName.containsKey(name)) {
-      awaitGroup(name, waiter);
-    } else {
-      Result.<Empty, Empty>forwardFailure(
-              waiter,
-              _ ->
-                  loadGroup(
-                      name, search.listCandidates(name, copies.hasPersistedCopy(name)), waiter))
+    HostedGroup group = groupsByName.get(name);
+    if (isSuspended(name)) {
+      requireNonNull(waitersByName.get(name)).add(callback);
+    } else if (group == null) {
+      Result.<Empty, Optional<HostedGroup>>forwardFailure(callback, _ -> loadGroup(name, callback))
           .accept(context.locator().checkLocalCoordinator(name));
+    } else if (group.needsClaimCheck()) {
+      checkClaim(group, callback);
+    } else {
+      callback.accept(Result.ofValue(Optional.of(group)));
+    }
+  }
+
+  /** Succeeds once this broker holds the group's latest members, if there are any. */
+  void reloadGroup(LoadGroupRequest request, Consumer<Result<Empty>> callback) {
+    String name = request.getGroup();
+    Consumer<Result<Optional<HostedGroup>>> completion =
+        result -> callback.accept(result.flatMap(_ -> Result.DONE));
+    Result<Empty> ownership = context.locator().checkLocalCoordinator(name);
+    HostedGroup group = groupsByName.get(name);
+    if (ownership.isFailure()) {
+      callback.accept(ownership);
+    } else if (request.getIsOnlyCheck() && (group == null || !group.isActive())) {
+      callback.accept(Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "the group has no members"));
+    } else if (group == null || isSuspended(name)) {
+      findGroup(name, completion);
+    } else {
+      group.getInstanceIdValidator().recordConflict();
+      checkClaim(group, completion);
     }
   }
 
   /** Call this only for a name for which {@link #findGroup} has just reported nothing. */
   Result<HostedGroup> createGroup(String name) {
-    return checkCapacity().map(_ -> addGroup(name, StateMachineSnapshot.getDefaultInstance()));
+    return checkCapacity()
+        .map(_ ->
+            addGroup(
+                name,
+                new StoredGroup(context.groupShards(), name),
+                new GroupRecords(),
+                GroupHeader.getDefaultInstance()));
   }
 
-  /** Discards a group without members once its shards have stored that. */
-  void retireGroup(HostedGroup group, Consumer<Result<Empty>> callback) {
-    suspendRequests(group.getName(), callback);
+  void removeGroup(String name) {
+    groupsByName.remove(name);
+  }
+
+  /** Keeps the next load from restoring the members of {@code group}. */
+  void removeStoredGroup(HostedGroup group) {
+    var waiters = new ArrayList<Runnable>();
+    removalWaitersByName.put(group.getName(), waiters);
     group
-        .getTopics()
-        .flushSessions(() -> {
-          group.discardGroup();
-          resumeRequests(group.getName(), Result.DONE);
+        .getWriter()
+        .removeEntry(() -> {
+          removalWaitersByName.remove(group.getName(), waiters);
+          waiters.forEach(Runnable::run);
         });
   }
 
-  /**
-   * Gives a group up for the broker that asks. After an answer without the group, this broker does
-   * not take it from a third one, because it knows of a better coordinator.
-   */
-  Result<GroupRelease> releaseGroup(GroupReleaseRequest request) {
-    Optional<GroupRelease> earlierRelease = releases.findRelease(request);
-    if (earlierRelease.isPresent()) {
-      return Result.ofValue(earlierRelease.get());
-    }
-    String name = request.getGroup();
-    BrokerInfo coordinator = request.getCoordinator();
-    if (waitersByName.containsKey(name)
-        || context.locator().checkLocalCoordinator(name).isSuccess()) {
-      return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "another broker still claims the group");
-    }
-    var release = GroupRelease.newBuilder().setIsEstablished(search.isEstablished());
-    Optional<HostedGroup> hosted = findLocalGroup(name);
-    hosted.filter(group -> !group.isActive()).ifPresent(this::storeInheritedTopics);
-    hosted
-        .filter(HostedGroup::isActive)
-        .flatMap(HostedGroup::releaseGroup)
-        .filter(snapshot -> snapshot.getSerializedSize() <= MAX_SNAPSHOT_BYTES)
-        .ifPresent(release::setSnapshot);
-    hosted.ifPresent(HostedGroup::discardGroup);
-    release.setRestartMarks(context.restartMarkCache().createReplica(name));
-    if (release.hasSnapshot()) {
-      releases.storeRelease(request, release.build());
-      nextHoldersByName.put(name, coordinator);
-      context
-          .getEventLoop()
-          .schedule(NEXT_HOLDER_EXPIRY_NANOS, () -> nextHoldersByName.remove(name, coordinator));
-    } else {
-      Optional.ofNullable(nextHoldersByName.get(name)).ifPresent(release::setNextHolder);
-      // The coordinator may have restarted before a request made this broker restore the copy.
-      copies.findCopy(name).ifPresent(release::setCopy);
-      release.setCopyTombstone(context.copyTombstones().createTombstone(name));
-    }
-    return Result.ofValue(release.build());
+  boolean isSuspended(String name) {
+    return waitersByName.containsKey(name);
   }
 
-  /**
-   * Call this before a group without members is discarded for another coordinator. The members of a
-   * restored copy may still return, and that coordinator then needs their positions.
-   */
-  void storeInheritedTopics(HostedGroup group) {
-    List<TopicSnapshot> topics = group.getTopics().captureInheritedTopics();
-    if (!topics.isEmpty()) {
-      copies.storeCopyIfAbsent(
-          group.getName(), GroupSnapshot.newBuilder().addAllTopics(topics).build());
-    }
-  }
-
-  /** Succeeds once this broker holds the group. A copy that {@code holder} then has is outdated. */
-  void acceptOffer(String name, Member holder, int generation, Consumer<Result<Empty>> callback) {
-    Result<Empty> ownership =
-        context.locator().checkLocalCoordinator(name).flatMap(_ -> checkLibrary());
-    HostedGroup local = groupsByName.get(name);
-    if (ownership.isFailure()) {
-      callback.accept(ownership);
-    } else if (waitersByName.containsKey(name)) {
-      awaitGroup(name, _ -> acceptOffer(name, holder, generation, callback));
-    } else if (local != null && local.isActive() && !local.isSupersededBy(generation)) {
-      local.getInstanceIdValidator().recordOffer();
-      // After a pause or a partition, the shards know which of the two copies is fenced.
-      local.getTopics().flushSessions(() -> callback.accept(checkHeld(name)));
-    } else {
-      findLocalGroup(name).ifPresent(HostedGroup::discardGroup);
-      if (factory == null) {
-        // Loading the library blocks the loop. Snapshots in flight would time out, and be lost.
-        addGroup(name, StateMachineSnapshot.getDefaultInstance()).releaseGroup();
-      }
-      loadGroup(
-          name,
-          List.of(holder.info()),
-          result -> callback.accept(result.flatMap(_ -> checkHeld(name))));
-    }
-  }
-
-  private Result<Empty> checkHeld(String name) {
-    return groupsByName.containsKey(name) ? Result.DONE : Result.ofFailure(HostedGroup.DISCARDED);
+  /** Makes requests wait until the result is run, or {@code timeoutNanos} has passed. */
+  Runnable suspendRequests(String name, long timeoutNanos) {
+    waitersByName.put(name, new ArrayList<>());
+    var isResumed = new AtomicBoolean();
+    Runnable resumption =
+        () -> {
+          if (!isResumed.getAndSet(true)) {
+            resumeRequests(name);
+          }
+        };
+    context.getEventLoop().schedule(timeoutNanos, resumption);
+    return resumption;
   }
 
   /** Loading the library adds a shutdown hook, which throws once the JVM is shutting down. */
@@ -227,48 +172,69 @@ final class GroupTable {
         : Result.ofFailure(MemoryAccount.EXHAUSTED);
   }
 
-  private void loadGroup(
-      String name, List<BrokerInfo> candidates, Consumer<Result<Empty>> callback) {
-    if (!candidates.isEmpty() && checkCapacity().isFailure()) {
-      callback.accept(checkCapacity());
+  private void checkClaim(HostedGroup group, Consumer<Result<Optional<HostedGroup>>> callback) {
+    waitersByName.put(group.getName(), new ArrayList<>());
+    findGroup(group.getName(), callback);
+    group.checkClaim(() -> resumeRequests(group.getName()));
+  }
+
+  private void loadGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
+    waitersByName.put(name, new ArrayList<>());
+    findGroup(name, callback);
+    readGroup(name);
+  }
+
+  private void readGroup(String name) {
+    List<Runnable> removalWaiters = removalWaitersByName.get(name);
+    if (removalWaiters != null) {
+      removalWaiters.add(() -> readGroup(name));
       return;
     }
-    suspendRequests(name, callback);
-    search.takeGroup(
+    StoredGroup.loadGroup(
+        context.groupShards(),
         name,
-        candidates,
-        release -> {
-          Result<GroupRelease> result = checkLibrary().flatMap(_ -> release);
-          Runnable resumption = () -> resumeRequests(name, result.flatMap(_ -> Result.DONE));
-          GroupSnapshot copy = result.isSuccess() ? takeCopy(name, result.getValue()) : null;
-          if (result.isSuccess() && result.getValue().hasSnapshot()) {
-            restoreGroup(name, result.getValue().getSnapshot());
-            resumption.run();
-          } else if (copy != null) {
-            addGroup(name, copy.getStateMachine()).restoreCopy(copy, resumption);
+        this::checkCapacity,
+        result -> {
+          if (result.isFailure() || result.getValue().getClaimEpoch() == 0) {
+            completeLoad(name, result.flatMap(_ -> Result.DONE));
+          } else if (checkLibrary().isFailure()) {
+            completeLoad(name, checkLibrary());
           } else {
-            resumption.run();
+            restoreGroup(name, result.getValue());
           }
         });
   }
 
-  private @Nullable GroupSnapshot takeCopy(String name, GroupRelease release) {
-    GroupSnapshot copy = copies.removeCopy(name);
-    if (release.hasCopy()) {
-      copy =
-          copy == null
-              ? release.getCopy()
-              : context.copyTombstones().mergeCopies(name, copy, release.getCopy());
+  private void restoreGroup(String name, StoredGroup stored) {
+    var records = new GroupRecords();
+    Optional<GroupRecords.Content> content = records.decodeRecords(stored.getRecords());
+    HostedGroup group =
+        addGroup(
+            name,
+            stored,
+            records,
+            content.map(GroupRecords.Content::header).orElse(GroupHeader.getDefaultInstance()));
+    Runnable completion =
+        () -> {
+          if (!group.isDiscarded()) {
+            loadedGroupCount.increment();
+            completeLoad(name, Result.DONE);
+          } else if (removalWaitersByName.containsKey(name)) {
+            readGroup(name);
+          } else {
+            completeLoad(name, Result.ofFailure(HostedGroup.DISCARDED));
+          }
+        };
+    if (content.isPresent()) {
+      group.restoreContent(content.get(), completion);
+    } else {
+      group.resetGroup();
+      completion.run();
     }
-    return copy == null ? null : context.copyTombstones().removeEndedReads(name, copy);
   }
 
-  private void restoreGroup(String name, GroupSnapshot snapshot) {
-    addGroup(name, snapshot.getStateMachine()).restoreSnapshot(snapshot);
-    inheritedGroupCount.increment();
-  }
-
-  private HostedGroup addGroup(String name, StateMachineSnapshot origin) {
+  private HostedGroup addGroup(
+      String name, StoredGroup stored, GroupRecords records, GroupHeader header) {
     if (factory == null) {
       factory =
           new StateMachineFactory(
@@ -276,41 +242,35 @@ final class GroupTable {
               settings.getValue(GroupSettings.SESSION_TIMEOUT),
               settings.getValue(GroupSettings.INITIAL_REBALANCE_DELAY));
     }
-    var group =
-        new HostedGroup(
-            context, rpc, copies, factory, name, origin, () -> groupsByName.remove(name));
+    var group = new HostedGroup(context, this, factory, name, stored, records, header);
     groupsByName.put(name, group);
-    nextHoldersByName.remove(name);
-    releases.removeRelease(name);
     if (context.locator().checkLocalCoordinator(name).isFailure()) {
       arrivalListener.run();
     }
     return group;
   }
 
-  private void awaitGroup(String name, Consumer<Result<Empty>> waiter) {
-    List<Consumer<Result<Empty>>> waiters = waitersByName.get(name);
-    if (waiters == null) {
-      waiter.accept(Result.DONE);
-    } else {
-      waiters.add(waiter);
+  private Stream<TopicSummary> streamKnownTopics() {
+    return listGroups().stream().flatMap(group -> group.getTopics().streamKnownTopics());
+  }
+
+  /** Makes each waiting request look for the group again, which may have been discarded. */
+  private void resumeRequests(String name) {
+    for (var waiter : requireNonNull(waitersByName.remove(name))) {
+      findGroup(name, result -> SharedCallbacks.completeCaller(waiter, result));
     }
   }
 
-  private Stream<TopicSummary> streamKnownTopics() {
-    return Stream.concat(
-        listGroups().stream().flatMap(group -> group.getTopics().streamKnownTopics()),
-        copies.streamKnownTopics());
-  }
-
-  private void suspendRequests(String name, Consumer<Result<Empty>> firstWaiter) {
-    waitersByName.put(name, new ArrayList<>(List.of(firstWaiter)));
-  }
-
-  /** A waiter may suspend the requests again, and the later ones then keep waiting. */
-  private void resumeRequests(String name, Result<Empty> result) {
-    for (Consumer<Result<Empty>> waiter : requireNonNull(waitersByName.remove(name))) {
-      awaitGroup(name, next -> SharedCallbacks.completeCaller(waiter, result.flatMap(_ -> next)));
+  /** The waiting requests share an absence or a failure, until one of them creates the group. */
+  private void completeLoad(String name, Result<Empty> result) {
+    boolean hasHeldGroup = false;
+    for (var waiter : requireNonNull(waitersByName.remove(name))) {
+      hasHeldGroup |= groupsByName.containsKey(name);
+      if (hasHeldGroup || isSuspended(name)) {
+        findGroup(name, next -> SharedCallbacks.completeCaller(waiter, next));
+      } else {
+        SharedCallbacks.completeCaller(waiter, result.map(_ -> Optional.empty()));
+      }
     }
     findLocalGroup(name).ifPresent(this::failRequestsIfIsolated);
   }

@@ -2,11 +2,12 @@ package io.seglog.groups.coordinator;
 
 import com.google.re2j.Pattern;
 import io.seglog.groups.query.ShardAccess;
+import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupOffsetsResponse;
-import io.seglog.protocol.message.TopicSnapshot;
+import io.seglog.protocol.message.StoredTopic;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.loop.FanOut;
 import java.util.Collection;
@@ -268,34 +269,16 @@ final class GroupTopics {
         topicsByName.values().stream().filter(TrackedTopic::isAvailable).toList(), callback);
   }
 
-  /** Returns the topics of a copy without members. */
-  List<TopicSnapshot> captureReadTopics() {
-    return topicsByName.values().stream()
-        .map(topic -> topic.captureReadState().build())
-        .filter(TopicSnapshot::hasReadTopicId)
-        .toList();
+  List<OffsetSession> listSessions() {
+    return topicsByName.values().stream().flatMap(topic -> topic.findSession().stream()).toList();
   }
 
-  /** Returns the topics of a restored copy whose readers have not returned and are awaited. */
-  List<TopicSnapshot> captureInheritedTopics() {
-    return topicsByName.values().stream()
-        .filter(TrackedTopic::hasInheritedReaders)
-        .map(topic -> topic.captureReadState().build())
-        .toList();
+  Stream<StoredTopic> listStoredTopics() {
+    return topicsByName.values().stream().flatMap(topic -> topic.findStoredTopic().stream());
   }
 
-  List<TopicSnapshot> releaseTopics() {
-    return Stream.concat(
-            topicsByName.values().stream().map(TrackedTopic::releaseTopic),
-            restartMarks.createSnapshots())
-        .toList();
-  }
-
-  void restoreSnapshot(TopicSnapshot snapshot) {
-    var topic = new TrackedTopic(context, group, snapshot.getName());
-    topicsByName.put(snapshot.getName(), topic);
-    restartMarks.removeMark(snapshot.getName());
-    topic.restoreSnapshot(snapshot);
+  void restoreTopic(StoredTopic stored) {
+    trackTopic(stored.getSummary().getName()).restoreTopic(stored);
   }
 
   void storeMemberPresence() {

@@ -3,27 +3,26 @@ package io.seglog.groups.coordinator;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
 import io.seglog.groups.statemachine.StateMachineFactory;
+import io.seglog.groups.store.GroupWriter;
+import io.seglog.groups.store.StoredGroup;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.GroupSnapshot;
-import io.seglog.protocol.message.MemberSnapshot;
-import io.seglog.protocol.message.StateMachineSnapshot;
-import io.seglog.protocol.message.TopicSnapshot;
+import io.seglog.protocol.message.GroupHeader;
+import io.seglog.protocol.message.GroupTopic;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.CoalescedTask;
-import io.seglog.runtime.rpc.RpcNode;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One group on its coordinator. All of it is soft state: the remedy for a fenced session or a
- * defect is to discard the group, after which its members join again.
+ * One group on its coordinator. A response that depends on a change waits until the change is
+ * stored, so discarding the group costs its members nothing: the next request loads it again.
  */
 public final class HostedGroup implements GroupStateMachine.Owner {
   static final Failure DISCARDED =
@@ -42,51 +41,54 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   /** An unused group or topic is closed after this many ticks. */
   static final int MAX_IDLE_TICKS = 12;
 
-  private static final int SNAPSHOT_VERSION = 1;
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final CoordinatorContext context;
   private final String name;
-  private final Runnable discardListener;
+  private final GroupTable table;
   private final MemoryAccount memory;
   private final GroupStateMachine stateMachine;
   private final GroupTopics topics;
   private final GroupMembers members;
   private final ClassicMembership classicMembership;
   private final InstanceIdValidator instanceIdValidator;
-  private final CopySender copySender;
+  private final GroupPersistence persistence;
+  private final GroupWriter writer;
   private final PauseDetector pauseDetector;
   private final Cancellable tickTimer;
   private final CoalescedTask activityCheck;
 
-  /** The members that {@link #restoreCopy} has restored from a copy without topics. */
-  private List<String> unvalidatedMemberIds = List.of();
+  /** When this broker was last known to hold the latest claim. */
+  private long claimCheckNanos;
 
   private int idleTickCount;
   private boolean wasActive;
-  private boolean isInherited;
   private boolean isDiscarded;
 
   HostedGroup(
       CoordinatorContext context,
-      RpcNode rpc,
-      CopyStore copies,
+      GroupTable table,
       StateMachineFactory factory,
       String name,
-      StateMachineSnapshot origin,
-      Runnable discardListener) {
+      StoredGroup stored,
+      GroupRecords records,
+      GroupHeader header) {
     this.context = context;
     this.name = name;
-    this.discardListener = discardListener;
+    this.table = table;
+    persistence = new GroupPersistence(context, this, records, header, stored.getClaimEpoch());
+    writer = stored.createWriter(persistence);
     memory = context.memory().openChild(BASE_SIZE_BYTES);
     pauseDetector = new PauseDetector(context);
-    stateMachine = new GroupStateMachine(name, factory, context.getEventLoop(), this, origin);
+    stateMachine =
+        new GroupStateMachine(
+            name, factory, context.getEventLoop(), this, header.getStateMachine());
     topics = new GroupTopics(context, this);
     members = new GroupMembers(this);
     classicMembership = new ClassicMembership(context.getEventLoop(), this);
     instanceIdValidator = new InstanceIdValidator(this);
-    copySender = new CopySender(context, rpc, copies, this);
+    claimCheckNanos = context.getNanoTime();
     activityCheck = new CoalescedTask(context.getEventLoop(), this::checkActivity);
     tickTimer = context.getEventLoop().scheduleRepeating(TICK_NANOS, this::maintainGroup);
   }
@@ -116,7 +118,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   @Override
   public void onStateChange() {
-    copySender.revokeCopy();
+    persistence.recordStateChange();
+    writer.requestWrite();
   }
 
   @Override
@@ -124,7 +127,17 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     context.failedGroupCount().increment();
     LOG.error(
         "group {} is reset after an unexpected exception", Failures.quoteText(name), exception);
-    discardGroup();
+    resetGroup();
+  }
+
+  /** Passes {@code response} on once the next coordinator would know the changes before it. */
+  public <T> void respondAfterWrite(Result<T> response, Consumer<Result<T>> callback) {
+    if (isDiscarded && response.isFailure()) {
+      callback.accept(response);
+    } else {
+      writer.awaitWrite(
+          () -> callback.accept(isDiscarded ? Result.ofFailure(DISCARDED) : response));
+    }
   }
 
   String getName() {
@@ -174,13 +187,31 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     }
   }
 
-  void requestCopyUpdate() {
-    copySender.requestUpdate();
+  GroupWriter getWriter() {
+    return writer;
+  }
+
+  /** As {@link GroupPersistence#openSession}. */
+  void openSession(GroupTopic key, Consumer<Result<OffsetSession>> callback) {
+    persistence.openSession(key, callback);
+  }
+
+  /** Returns whether another broker may have claimed the group during a pause or an isolation. */
+  boolean needsClaimCheck() {
+    return !context.locator().isolation().isIsolated()
+        && context.getNanoTime() - claimCheckNanos > getAvailableNanos();
+  }
+
+  /** Discards the group if another broker has claimed it. */
+  void checkClaim(Runnable callback) {
+    claimCheckNanos = context.getNanoTime();
+    writer.checkClaim(callback);
   }
 
   void recordUse() {
     idleTickCount = 0;
     activityCheck.requestRun();
+    writer.requestWrite();
   }
 
   void removeDepartedMembers() {
@@ -203,143 +234,38 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   }
 
   /**
-   * Returns whether another broker's {@code generation} replaces a group that no shard can fence.
+   * As {@link GroupPersistence#restoreContent}. Resets the group if {@code content} is unusable.
    */
-  boolean isSupersededBy(int generation) {
-    return listSubscribedTopics().isEmpty() && generation > stateMachine.getClassicGeneration();
-  }
-
-  /** Returns whether the offset sessions were opened by another broker. */
-  boolean isInherited() {
-    return isInherited;
-  }
-
-  /**
-   * Discards the group, and returns the state with which exactly one broker may continue it, unless
-   * that cannot be encoded.
-   */
-  Optional<GroupSnapshot> releaseGroup() {
-    copySender.revokeCopy();
-    Optional<GroupSnapshot> snapshot =
-        captureMembers().map(captured -> captured.addAllTopics(topics.releaseTopics()).build());
-    discardGroup();
-    return snapshot;
-  }
-
-  /**
-   * Returns a snapshot without topics, or discards the group if the library cannot encode it. See
-   * {@link GroupStateMachine#takeSnapshot}.
-   */
-  Optional<GroupSnapshot.Builder> captureMembers() {
-    try {
-      removeDepartedMembers();
-      return Optional.of(
-          GroupSnapshot.newBuilder()
-              .setVersion(SNAPSHOT_VERSION)
-              .setStateMachine(stateMachine.takeSnapshot())
-              .addAllMembers(members.takeSnapshots(context.getNanoTime()))
-              .setClassicAssignmentBytes(classicMembership.getAssignmentMemory().getTotalBytes()));
-    } catch (RuntimeException e) {
-      onUnexpectedException(e);
-      return Optional.empty();
-    }
-  }
-
-  /**
-   * Fences the coordinator that made {@code copy}, and continues with its members if every shard
-   * shows that they were its last ones. Otherwise the group stays empty. A copy without topics may
-   * be stale, so its members cannot commit until they have joined again.
-   */
-  void restoreCopy(GroupSnapshot copy, Runnable callback) {
-    for (TopicSnapshot snapshot : copy.getTopicsList()) {
-      TrackedTopic topic = topics.trackTopic(snapshot.getName());
-      topic.restoreReadState(snapshot);
-      if (snapshot.hasReadTopicId()) {
-        topic.getEmptyRanges().recordCoordinatorCrash();
-      }
-    }
-    if (!copy.hasStateMachine()) {
-      callback.run();
-      return;
-    }
-    topics.awaitTopics(
-        copy.getTopicsList().stream().map(TopicSnapshot::getName).toList(),
-        () -> {
-          if (!isDiscarded && copy.getTopicsList().stream().allMatch(this::hasSuccessorSession)) {
-            GroupSnapshot.Builder snapshot = copy.toBuilder().clearTopics();
-            long idleNanos = computeIdleNanos(copy.getTopicsList());
-            snapshot
-                .getMembersBuilderList()
-                .forEach(member ->
-                    member
-                        .setCommitAgeNanos(idleNanos)
-                        .setIsUnvalidated(copy.getTopicsCount() == 0));
-            restoreSnapshot(snapshot.build());
-            if (copy.getTopicsCount() == 0) {
-              unvalidatedMemberIds =
-                  copy.getMembersList().stream().map(MemberSnapshot::getMemberId).toList();
-            }
-            topics.storeMemberPresence();
-          }
-          callback.run();
-        });
-  }
-
-  /** Continues a released group, or discards this one if {@code snapshot} is unusable. */
-  void restoreSnapshot(GroupSnapshot snapshot) {
-    if (snapshot.getVersion() != SNAPSHOT_VERSION) {
-      discardGroup();
-      return;
-    }
-    isInherited = true;
+  void restoreContent(GroupRecords.Content content, Runnable callback) {
     wasActive = true;
     try {
-      snapshot.getTopicsList().forEach(topics::restoreSnapshot);
-      stateMachine.restoreSnapshot(snapshot.getStateMachine());
-      Set<String> classicIds = stateMachine.listClassicMemberIds();
-      for (MemberSnapshot member : snapshot.getMembersList()) {
-        members.restoreSnapshot(
-            member, classicIds.contains(member.getMemberId()), context.getNanoTime());
-      }
-      classicMembership.getAssignmentMemory().setSizeBytes(snapshot.getClassicAssignmentBytes());
+      persistence.restoreContent(content, callback);
     } catch (RuntimeException e) {
       onUnexpectedException(e);
+      callback.run();
+    }
+  }
+
+  /** Discards the group and its stored members, which then join again. */
+  void resetGroup() {
+    if (!isDiscarded) {
+      table.removeStoredGroup(this);
+      discardGroup();
     }
   }
 
   void discardGroup() {
     if (!isDiscarded) {
       isDiscarded = true;
-      if (!unvalidatedMemberIds.isEmpty() && !isActive()) {
-        context.copyTombstones().setDepartedMembers(name, unvalidatedMemberIds);
-      }
-      discardListener.run();
+      table.removeGroup(name);
       tickTimer.cancel();
       pauseDetector.close();
-      copySender.removeOwnCopy();
+      writer.close();
       memory.close();
       stateMachine.close();
       classicMembership.close();
       topics.close();
     }
-  }
-
-  private boolean hasSuccessorSession(TopicSnapshot topic) {
-    return topics
-        .trackTopic(topic.getName())
-        .findSession()
-        .filter(session -> session.isSuccessorOf(topic.getSession()))
-        .isPresent();
-  }
-
-  /** Returns the time without a write in {@code copiedTopics}. A copy lacks the later commits. */
-  private long computeIdleNanos(List<TopicSnapshot> copiedTopics) {
-    return TimeUnit.MILLISECONDS.toNanos(
-        copiedTopics.stream()
-            .flatMap(topic -> topics.trackTopic(topic.getName()).findSession().stream())
-            .mapToLong(OffsetSession::getIdleMillis)
-            .min()
-            .orElse(0));
   }
 
   private void checkActivity() {
@@ -356,7 +282,10 @@ public final class HostedGroup implements GroupStateMachine.Owner {
       discardGroup();
     } else {
       topics.maintainTopics(listSubscribedTopics());
-      copySender.updateCopy();
+      writer.maintainEntry();
+      if (isActive() && topics.listSessions().isEmpty()) {
+        writer.checkClaim(() -> {}); // No offset session would detect another coordinator.
+      }
     }
   }
 }

@@ -11,16 +11,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class InstanceIdValidator {
   private final HostedGroup group;
-  private long lastOfferNanos;
+  private long lastConflictNanos;
 
   InstanceIdValidator(HostedGroup group) {
     this.group = group;
-    lastOfferNanos = group.getNanoTime();
+    lastConflictNanos = group.getNanoTime();
   }
 
-  /** Records that another broker holds the group too. */
-  void recordOffer() {
-    lastOfferNanos = group.getNanoTime();
+  /** Records that another broker may hold the group too. */
+  void recordConflict() {
+    lastConflictNanos = group.getNanoTime();
   }
 
   /**
@@ -34,7 +34,7 @@ final class InstanceIdValidator {
       return;
     }
     if (mayHaveOutdatedMember(instanceId)) {
-      group.discardGroup();
+      group.resetGroup();
       throw Errors.UNKNOWN_MEMBER_ID.exception("the member may have joined another coordinator");
     }
   }
@@ -45,7 +45,7 @@ final class InstanceIdValidator {
   boolean mayHaveOutdatedMember(String instanceId) {
     long nowNanos = group.getNanoTime();
     long exclusiveSinceNanos =
-        nowNanos - Math.min(group.getAvailableNanos(), nowNanos - lastOfferNanos);
+        nowNanos - Math.min(group.getAvailableNanos(), nowNanos - lastConflictNanos);
     boolean hasEarlierMember =
         group
             .getStateMachine()

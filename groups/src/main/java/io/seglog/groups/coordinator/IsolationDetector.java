@@ -37,6 +37,10 @@ public final class IsolationDetector {
     return isIsolated;
   }
 
+  List<Integer> listShardIds() {
+    return shardMap.listShards().stream().map(ShardInfo::getShardId).toList();
+  }
+
   /** {@code listener} runs at the start of each isolation. */
   void addListener(Runnable listener) {
     listeners.add(listener);

@@ -6,14 +6,12 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicPage;
-import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.protocol.message.TopicSummary;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Lists the topics that this broker's groups and group copies know, without asking a shard. */
+/** Lists the topics that this broker's groups know, without asking a shard. */
 public final class KnownTopics {
   public static final RpcMethod<ListTopics, TopicPage> LIST_GROUP_TOPICS =
       new RpcMethod<>(MessageType.LIST_GROUP_TOPICS, ListTopics.parser(), TopicPage.parser());
@@ -28,16 +26,6 @@ public final class KnownTopics {
         .setTopicId(topicId)
         .setRangeCount(rangeCount)
         .build();
-  }
-
-  static Optional<TopicSummary> findSummary(TopicSnapshot topic) {
-    return topic.hasSession()
-        ? Optional.of(
-            createSummary(
-                topic.getName(),
-                topic.getSession().getWriter().getKey().getTopicId(),
-                topic.getRangeCount()))
-        : Optional.empty();
   }
 
   /** A name repeats if groups disagree on its id or range count. */

@@ -8,23 +8,16 @@ import org.jspecify.annotations.Nullable;
  * connection before it opens the next, so the connection with the later ticket is the current one.
  */
 final class MemberCommitOrder {
-  private static final long AGE_WITHOUT_COMMIT_NANOS = Long.MAX_VALUE / 4;
-
   private @Nullable Long latestTicketNanos;
-  private @Nullable Long lastCommitNanos;
 
   /** A time after the member's last commit on an earlier coordinator. */
   private @Nullable Long takeoverNanos;
 
   /** Records a commit, or returns false if the member may have committed after it was sent. */
-  boolean admitCommit(CommitTicket ticket, long nowNanos) {
+  boolean admitCommit(CommitTicket ticket) {
     long firstUseNanos =
         ticket.hasFirstCommitNanos() ? ticket.getFirstCommitNanos() : ticket.getNanos();
-    if ((takeoverNanos != null && firstUseNanos - takeoverNanos < 0) || !recordTicket(ticket)) {
-      return false;
-    }
-    lastCommitNanos = nowNanos;
-    return true;
+    return (takeoverNanos == null || firstUseNanos - takeoverNanos >= 0) && recordTicket(ticket);
   }
 
   /** Returns false if the member has used a later ticket. */
@@ -36,14 +29,12 @@ final class MemberCommitOrder {
     return true;
   }
 
-  long computeCommitAgeNanos(long nowNanos) {
-    return lastCommitNanos == null
-        ? AGE_WITHOUT_COMMIT_NANOS
-        : Math.min(AGE_WITHOUT_COMMIT_NANOS, nowNanos - lastCommitNanos);
+  /** Returns whether the sequence of a native member's last commit is unknown. */
+  boolean needsTicket() {
+    return takeoverNanos != null && latestTicketNanos == null;
   }
 
-  void restoreCommitAge(long ageNanos, long nowNanos) {
-    takeoverNanos = nowNanos - ageNanos;
-    lastCommitNanos = takeoverNanos;
+  void recordTakeover(long nanoTime) {
+    takeoverNanos = nanoTime;
   }
 }

@@ -49,11 +49,6 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       }
       group.getStateMachine().checkMember(sender);
       GroupMembers.MemberState member = group.getMembers().getMember(sender.getMemberId());
-      if (member.isUnvalidated) {
-        // A crashed coordinator may have removed the member after it sent the copy.
-        group.discardGroup();
-        throw Errors.UNKNOWN_MEMBER_ID.exception("the member has not joined on this coordinator");
-      }
       if (request.getTicket().hasReceiverId()) {
         checkReceiver(member, request.getTicket());
       }
@@ -90,7 +85,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             .getMembers()
             .getMember(request.getMember().getMemberId())
             .commitOrder
-            .admitCommit(request.getTicket(), context.getNanoTime())) {
+            .admitCommit(request.getTicket())) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
@@ -285,7 +280,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
 
   /** As after a deletion, the member must drop its positions without a commit. */
   private static Errors refuseWithheldTopic(GroupMembers.MemberState member) {
-    return member.refuseCommit();
+    return member.refuseDeletedTopic();
   }
 
   /** Returns whether the sender is a Kafka member that has not released the absent topic. */
@@ -303,7 +298,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     return group
         .getMembers()
         .getMember(request.getMember().getMemberId())
-        .refuseCommit()
+        .refuseDeletedTopic()
         .exception("topic " + topicName + " has been deleted since it was assigned to the member");
   }
 

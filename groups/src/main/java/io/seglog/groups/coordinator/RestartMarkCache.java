@@ -213,7 +213,7 @@ final class RestartMarkCache {
             Endpoint.ofControlLoop(member.info()),
             STORE_MARKS,
             createReplica(group),
-            HolderSearch.TIMEOUT_NANOS,
+            GroupMover.TIMEOUT_NANOS,
             result -> {
               // A broker of an earlier release gets a new identity with its upgrade.
               if (result.isFailure() && !result.hasErrorCode(ErrorCode.UNSUPPORTED)) {

@@ -1,9 +1,7 @@
 package io.seglog.groups.coordinator;
 
-import io.seglog.protocol.message.TopicSnapshot;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
-import java.util.stream.Stream;
 
 /**
  * Keeps {@link TrackedTopic#startsAtFirstRecord} for the topics that one group no longer tracks.
@@ -45,16 +43,6 @@ final class RestartMarks {
   /** Returns the tick count of each name, oldest first. */
   SequencedMap<String, Integer> copyMarks() {
     return new LinkedHashMap<>(tickCountsByName);
-  }
-
-  /** The next coordinator tracks these topics until it finds them unused. */
-  Stream<TopicSnapshot> createSnapshots() {
-    return tickCountsByName.entrySet().stream()
-        .map(mark ->
-            TopicSnapshot.newBuilder()
-                .setName(mark.getKey())
-                .setRestartTickCount(mark.getValue())
-                .build());
   }
 
   private void updateMemory() {

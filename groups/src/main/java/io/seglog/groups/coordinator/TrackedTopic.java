@@ -16,9 +16,8 @@ import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.StoredTopic;
 import io.seglog.protocol.message.TopicInfo;
-import io.seglog.protocol.message.TopicKey;
-import io.seglog.protocol.message.TopicSnapshot;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.Cancellable;
 import java.util.List;
@@ -75,7 +74,7 @@ final class TrackedTopic {
   private @Nullable OpenTopic openTopic;
 
   /** The topic as an earlier coordinator knew it. */
-  private Optional<TopicSummary> inheritedSummary = Optional.empty();
+  private @Nullable AssignableTopic restoredTopic;
 
   /** Why the last refresh failed, or null if it succeeded. */
   private @Nullable Failure failure;
@@ -114,12 +113,6 @@ final class TrackedTopic {
   /** How many of those departures a later write has shown to precede any deletion. */
   private long confirmedDepartureCount;
 
-  /** The topic that the Kafka members of a crashed coordinator read, while they may return. */
-  private @Nullable TopicKey inheritedTopicId;
-
-  /** The group epoch of those members, or 0. It stays set until their tombstone is recorded. */
-  private long inheritedEpoch;
-
   /** The growth for which the last lookup had no capacity. */
   private long missingBytes;
 
@@ -129,7 +122,6 @@ final class TrackedTopic {
   private boolean isInStateMachine;
   private boolean isRefreshing;
   private boolean isClosed;
-  private boolean isReleased;
 
   TrackedTopic(CoordinatorContext context, HostedGroup group, String name) {
     this.context = context;
@@ -141,7 +133,7 @@ final class TrackedTopic {
   }
 
   boolean isAssignable() {
-    return openTopic != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
+    return findDescription() != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
   }
 
   /** Returns 0 unless the topic is withheld for lack of memory. */
@@ -223,32 +215,6 @@ final class TrackedTopic {
     return true;
   }
 
-  /** Returns what the next coordinator needs to give Kafka members their positions. */
-  TopicSnapshot.Builder captureReadState() {
-    var snapshot =
-        TopicSnapshot.newBuilder().setName(name).setEmptyRanges(emptyRanges.takeSnapshot());
-    if (inheritedTopicId != null) {
-      snapshot.setReadTopicId(inheritedTopicId).setReadEpoch(inheritedEpoch);
-    } else if (openTopic != null && hasKafkaReader()) {
-      snapshot
-          .setReadTopicId(openTopic.topic().topicId().toKey())
-          .setReadEpoch(openTopic.session().getWriter().getEpoch());
-    }
-    return snapshot;
-  }
-
-  boolean hasInheritedReaders() {
-    return inheritedTopicId != null;
-  }
-
-  /** Call this before the first lookup completes. */
-  void restoreReadState(TopicSnapshot snapshot) {
-    inheritedSummary = KnownTopics.findSummary(snapshot);
-    inheritedTopicId = snapshot.hasReadTopicId() ? snapshot.getReadTopicId() : null;
-    inheritedEpoch = snapshot.getReadEpoch();
-    emptyRanges.restoreSnapshot(snapshot.getEmptyRanges());
-  }
-
   /**
    * Counts a Kafka member that has stopped reading the topic as a reader until the shard shows that
    * the topic outlived it. A member can learn of a deletion before the coordinator does.
@@ -261,11 +227,9 @@ final class TrackedTopic {
   }
 
   Optional<TopicSummary> findSummary() {
-    return Optional.ofNullable(openTopic)
-        .map(OpenTopic::topic)
+    return Optional.ofNullable(findDescription())
         .map(topic ->
-            KnownTopics.createSummary(name, topic.topicId().toKey(), topic.partitionCount()))
-        .or(() -> inheritedSummary);
+            KnownTopics.createSummary(name, topic.topicId().toKey(), topic.partitionCount()));
   }
 
   boolean isAbsent() {
@@ -284,8 +248,9 @@ final class TrackedTopic {
    */
   boolean hasUncommittableRange() {
     return isShardUnavailable()
-        && openTopic != null
-        && openTopic.session().getCommittedRangeCount() < getRangeCount();
+        && (openTopic == null
+            ? restoredTopic != null
+            : openTopic.session().getCommittedRangeCount() < getRangeCount());
   }
 
   void requireRebalance() {
@@ -451,7 +416,6 @@ final class TrackedTopic {
             sessionConfirmedAtNanos = submittedAtNanos;
             if (confirmedDepartureCount < earlierDepartureCount) {
               confirmedDepartureCount = earlierDepartureCount;
-              group.requestCopyUpdate();
             }
           }
           callback.accept(result);
@@ -484,56 +448,33 @@ final class TrackedTopic {
             Result.forwardFailure(callback, result -> handleLookup(result, callback)));
   }
 
-  /** Gives the session up. Call this only just before {@link #close}. */
-  TopicSnapshot releaseTopic() {
-    isReleased = true;
-    var snapshot =
-        TopicSnapshot.newBuilder()
-            .setName(name)
-            .setEmptyRanges(emptyRanges.takeSnapshot())
-            .setFailedRefreshCount(failedRefreshCount)
-            .setRangeCount(lastRangeCount)
-            .setGrowthReportCount(growthReportCount)
-            .setRecreationReportCount(recreationReportCount)
-            .setRestartTickCount(restartTickCount);
-    if (openTopic != null) {
-      snapshot.setSession(openTopic.session().releaseSession()).setVersion(openTopic.version());
+  /** Call this before the first lookup completes. */
+  void restoreTopic(StoredTopic stored) {
+    TopicSummary summary = stored.getSummary();
+    if (summary.hasTopicId()) {
+      restoredTopic =
+          new AssignableTopic(name, TopicId.fromKey(summary.getTopicId()), summary.getRangeCount());
+      lastRangeCount = summary.getRangeCount();
     }
-    if (failure != null) {
-      snapshot.setFailure(failure);
-    }
-    if (inheritedTopicId != null) {
-      snapshot.setReadTopicId(inheritedTopicId).setReadEpoch(inheritedEpoch);
-    }
-    if (awaitsEarlierMembers()) {
-      snapshot.setRejoinTimeoutNanos(rejoinTimer.getRemainingNanos());
-    }
-    return snapshot.build();
+    failedRefreshCount = stored.getIsWithheld() ? FAILURES_BEFORE_WITHHOLDING : 0;
+    recreationReportCount = stored.getAwaitsRecreation() ? MAX_RECREATION_REPORT_COUNT : 0;
+    updateStateMachine();
   }
 
-  void restoreSnapshot(TopicSnapshot snapshot) {
-    failure = snapshot.hasFailure() ? snapshot.getFailure() : null;
-    failedRefreshCount = snapshot.getFailedRefreshCount();
-    restartTickCount = snapshot.getRestartTickCount();
-    recreationReportCount = snapshot.getRecreationReportCount();
-    lastRangeCount = snapshot.getRangeCount();
-    restoreReadState(snapshot);
-    if (snapshot.hasSession()) {
-      TopicId topicId = TopicId.fromKey(snapshot.getSession().getWriter().getKey().getTopicId());
-      var topic = new AssignableTopic(name, topicId, snapshot.getRangeCount());
-      reserveMemory(topic.partitionCount());
-      growthReportCount = snapshot.getGrowthReportCount();
-      openTopic =
-          new OpenTopic(topic, snapshot.getVersion(), context.resumeSession(snapshot.getSession()));
-      commitOrder = new CommitOrder(new CommitOrder.Takeover(context.getNanoTime(), 0));
-    }
-    if (snapshot.hasRejoinTimeoutNanos()) {
-      rejoinTimer.start(snapshot.getRejoinTimeoutNanos());
-    }
-    updateStateMachine();
-    if (openTopic == null || failure != null) {
-      refreshTopic();
-    }
+  Optional<StoredTopic> findStoredTopic() {
+    Optional<TopicSummary> summary = findSummary();
+    return summary.isEmpty() && !awaitsRecreation()
+        ? Optional.empty()
+        : Optional.of(
+            StoredTopic.newBuilder()
+                .setSummary(summary.orElse(TopicSummary.newBuilder().setName(name).build()))
+                .setIsWithheld(!isInStateMachine)
+                .setAwaitsRecreation(awaitsRecreation())
+                .build());
+  }
+
+  private @Nullable AssignableTopic findDescription() {
+    return openTopic == null ? restoredTopic : openTopic.topic();
   }
 
   /** Closes a topic that no member reads, so that no later session waits for members. */
@@ -582,7 +523,7 @@ final class TrackedTopic {
     if (openTopic != null && openTopic.topic().topicId().equals(topic.topicId())) {
       confirmSession(new OpenTopic(topic, version, openTopic.session()), completion);
     } else {
-      context.openSession(
+      group.openSession(
           GroupTopic.newBuilder().setGroup(group.getName()).setTopicId(info.getTopicId()).build(),
           result ->
               completion.accept(result.map(session -> new OpenTopic(topic, version, session))));
@@ -592,7 +533,6 @@ final class TrackedTopic {
   private void publishEmptyRanges() {
     storeMemberPresence(); // A range may have received its first records after the last member
     // left.
-    group.requestCopyUpdate();
   }
 
   private boolean needsEmptyRanges(OpenTopic current) {
@@ -621,7 +561,6 @@ final class TrackedTopic {
     } else {
       recordFailure(result.getFailure());
     }
-    checkInheritedTopic();
     updateStateMachine();
     waiters.completeLookup(result);
     if (!waiters.isEmpty()) {
@@ -631,13 +570,11 @@ final class TrackedTopic {
 
   private void updateStateMachine() {
     if (isInStateMachine && defersRevocation()) {
-      group.getStateMachine().pinTopic(requireNonNull(openTopic).topic());
+      group.getStateMachine().pinTopic(requireNonNull(findDescription()));
       return;
     }
     isInStateMachine = isAssignable();
-    group
-        .getStateMachine()
-        .setTopic(name, isInStateMachine ? requireNonNull(openTopic).topic() : null);
+    group.getStateMachine().setTopic(name, isInStateMachine ? findDescription() : null);
   }
 
   /** As {@link GroupTopics#defersWithholding}, for KIP-848, which revokes each topic by itself. */
@@ -652,6 +589,9 @@ final class TrackedTopic {
       group.getClassicMembership().requestMetadataRefresh();
     }
     lastRangeCount = current.topic().partitionCount();
+    if (restoredTopic != null && restoredTopic.topicId().equals(current.topic().topicId())) {
+      restoredTopic = null;
+    }
     if (openTopic == null || !openTopic.session().equals(current.session())) {
       closeDeletedTopic();
       adoptSession(current.session());
@@ -673,10 +613,8 @@ final class TrackedTopic {
     lastSubmittedNumber = 0;
     sessionOpenedAtNanos = context.getNanoTime();
     sessionConfirmedAtNanos = sessionOpenedAtNanos;
-    if (session.hasMembers()) {
+    if (session.hasMembers() && !session.continuesMembership()) {
       rejoinTimer.start(context.rejoinTimeoutNanos());
-    } else {
-      emptyRanges.recordEmptyGroup(); // A restored copy was stale.
     }
   }
 
@@ -701,31 +639,15 @@ final class TrackedTopic {
   }
 
   private void closeDeletedTopic() {
-    if (openTopic != null) {
+    if (findDescription() != null) {
+      restoredTopic = null;
       group.getMembers().recordDeletedTopic(name);
       if (hasKafkaReader()) {
         storeRestartMark(MAX_RESTART_TICK_COUNT);
-        context.copyTombstones().recordEndOfReads(openTopic.session().getWriter());
       }
       confirmedDepartureCount = departureCount;
     }
     closeSession();
-  }
-
-  private void checkInheritedTopic() {
-    if (inheritedTopicId == null || (openTopic == null && !isAbsent())) {
-      return;
-    }
-    if (openTopic == null || !openTopic.topic().topicId().toKey().equals(inheritedTopicId)) {
-      storeRestartMark(MAX_RESTART_TICK_COUNT);
-      context
-          .copyTombstones()
-          .recordEndOfReads(group.getName(), inheritedTopicId, inheritedEpoch + 1);
-      inheritedTopicId = null;
-      inheritedEpoch = 0;
-    } else if (!awaitsEarlierMembers() || hasKafkaReader()) {
-      inheritedTopicId = null;
-    }
   }
 
   private boolean hasKafkaReader() {
@@ -738,24 +660,10 @@ final class TrackedTopic {
     context.restartMarkCache().storeMarks(group.getName(), Map.of(name, tickCount));
   }
 
-  /** Returns whether {@code session} follows another coordinator's, and no reader remains. */
-  private boolean hasOutlastedEarlierReaders(OffsetSession session) {
-    return (inheritedEpoch > 0
-            || (session.hasCoordinatorChanged() && departureCount > 0 && !awaitsEarlierMembers()))
-        && inheritedTopicId == null
-        && !hasKafkaReader();
-  }
-
   private void closeSession() {
-    if (openTopic != null && hasOutlastedEarlierReaders(openTopic.session())) {
-      context.copyTombstones().recordEndOfReads(openTopic.session().getWriter());
-      inheritedEpoch = 0;
-    }
     rejoinTimer.cancel();
     if (openTopic != null) {
-      if (!isReleased) {
-        context.commitOrders().storeOrder(name, openTopic.session(), commitOrder);
-      }
+      context.commitOrders().storeOrder(name, openTopic.session(), commitOrder);
       openTopic.session().close();
       openTopic = null;
     }

@@ -3,6 +3,7 @@ package io.seglog.groups.statemachine;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
+import io.seglog.protocol.message.GroupStateRecords.Record;
 import io.seglog.protocol.message.StateMachineSnapshot;
 import io.seglog.runtime.EventLoop;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -48,6 +50,7 @@ import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorShard;
 import org.apache.kafka.coordinator.group.classic.ClassicGroupState;
 import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.apache.kafka.timeline.SnapshotRegistry;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +114,9 @@ public final class GroupStateMachine {
   private long recordCount;
   private boolean isClosed;
 
+  /** Whether an earlier coordinator had pinned a topic, whose ranges may have no owner. */
+  private boolean hasUnassignedRanges;
+
   /** Continues the clock of {@code origin}, which is the default instance for a new group. */
   public GroupStateMachine(
       String group,
@@ -130,60 +136,71 @@ public final class GroupStateMachine {
     shard.onMetadataUpdate(image.emptyDelta(), image);
   }
 
-  /** Returns whether the group is classic, has no static member, and is not rebalancing. */
-  public boolean isStableWithDynamicMembers() {
-    DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
-    return classicGroup.groupState().equals(ClassicGroupState.STABLE.toString())
-        && classicGroup.members().stream().allMatch(member -> member.groupInstanceId() == null);
-  }
-
   /** Checks the type too, because the consumer type has a state of the same name. */
   public boolean isStableClassicGroup() {
     return hasClassicState(ClassicGroupState.STABLE)
         && findListing().orElseThrow().groupType().equals(Group.GroupType.CLASSIC.toString());
   }
 
-  /** During a classic rebalance, call this only just before {@link #close}. */
   public StateMachineSnapshot takeSnapshot() {
-    if (!pinnedTopicIds.isEmpty()) {
-      requestAssignment(); // The receiver does not know that pinned ranges may have no owner.
+    var snapshot =
+        StateMachineSnapshot.newBuilder()
+            .setClockNanos(time.nanoseconds())
+            .setImageVersion(image.version())
+            .setHasPinnedTopics(hasUnassignedRanges || !pinnedTopicIds.isEmpty())
+            .putAllConvertedEpochsByMemberId(new TreeMap<>(convertedEpochsByMemberId));
+    if (hasClassicState(ClassicGroupState.PREPARING_REBALANCE)
+        || hasClassicState(ClassicGroupState.COMPLETING_REBALANCE)) {
+      snapshot.setRebalanceGeneration(lastGeneration);
     }
-    DescribeGroupsResponseData.DescribedGroup classicGroup = describeClassicGroup();
-    boolean isRebalancing =
-        !classicGroup.members().isEmpty()
-            && !classicGroup.groupState().equals(ClassicGroupState.STABLE.toString())
-            && log.recordRebalance(
-                group,
-                lastGeneration,
-                classicGroup.members().stream()
-                    .map(member -> member.memberId())
-                    .collect(Collectors.toSet()));
-    return StateMachineSnapshot.newBuilder()
-        .addAllRecords(log.encodeRecords())
-        .setClockNanos(time.nanoseconds())
-        .setImageVersion(image.version())
-        .setIsRebalancing(isRebalancing)
-        .putAllConvertedEpochsByMemberId(convertedEpochsByMemberId)
-        .build();
+    return snapshot.build();
   }
 
-  /** Loads the members after the topics have been set, and starts their session timeouts anew. */
-  public void restoreSnapshot(StateMachineSnapshot snapshot) {
-    applyResult(
-        new CoordinatorResult<Void, CoordinatorRecord>(
-            snapshot.getRecordsList().stream().map(RecordLog::decodeRecord).toList()));
+  /** Returns the changes since the last call, or with {@code takesAll} all records. */
+  public List<Record> takeRecords(boolean takesAll) {
+    return log.takeRecords(takesAll);
+  }
+
+  /**
+   * Loads the members after the topics have been set, and starts their session timeouts anew. An
+   * unfinished classic rebalance starts again, with those that are in {@code memberIds}.
+   */
+  public void restoreSnapshot(
+      StateMachineSnapshot snapshot, List<Record> encodedRecords, Set<String> memberIds) {
+    List<CoordinatorRecord> records = encodedRecords.stream().map(RecordLog::decodeRecord).toList();
+    lastGeneration = snapshot.getRebalanceGeneration();
+    boolean isRebalancing = false;
+    for (CoordinatorRecord record : records) {
+      if (snapshot.hasRebalanceGeneration()
+          && record.value().message() instanceof GroupMetadataValue value) {
+        isRebalancing = RecordLog.addRebalance(value, lastGeneration, memberIds);
+      }
+    }
+    applyResult(new CoordinatorResult<Void, CoordinatorRecord>(records));
+    log.clearChanges();
     shard.onLoaded(image);
     BROKER_TIMER_KEYS.forEach(timer::cancel);
-    if (snapshot.getIsRebalancing()) {
+    if (isRebalancing) {
       removeMember(
           new LeaveGroupRequestData.MemberIdentity().setMemberId(RecordLog.PLACEHOLDER_MEMBER_ID));
       convertedEpochsByMemberId = snapshot.getConvertedEpochsByMemberIdMap();
+    }
+    hasUnassignedRanges = snapshot.getHasPinnedTopics();
+  }
+
+  /** Call this once the restored topics are available or pinned again. */
+  public void completeRestore() {
+    if (hasUnassignedRanges) {
+      hasUnassignedRanges = false;
+      requestAssignment();
     }
   }
 
   /** Gives no range of {@code topic} a new KIP-848 owner until its next {@link #setTopic}. */
   public void pinTopic(AssignableTopic topic) {
-    pinnedTopicIds.add(topic.id());
+    if (pinnedTopicIds.add(topic.id())) {
+      owner.onStateChange();
+    }
   }
 
   /** Makes a topic assignable, or revokes its ranges if {@code topic} is null. */

@@ -3,7 +3,7 @@ package io.seglog.groups.statemachine;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.seglog.protocol.message.StateMachineSnapshot;
+import io.seglog.protocol.message.GroupStateRecords.Record;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,13 +33,18 @@ final class RecordLog {
 
   private final Map<ApiMessage, CoordinatorRecord> recordsByKey = new LinkedHashMap<>();
 
-  static CoordinatorRecord decodeRecord(StateMachineSnapshot.Record record) {
+  /** The records and tombstones since {@link #takeRecords}, compacted too. */
+  private final Map<ApiMessage, CoordinatorRecord> changesByKey = new LinkedHashMap<>();
+
+  static CoordinatorRecord decodeRecord(Record record) {
     return SERDE.deserialize(
         ByteBuffer.wrap(record.getKey().toByteArray()),
         ByteBuffer.wrap(record.getValue().toByteArray()));
   }
 
   void appendRecord(CoordinatorRecord record) {
+    changesByKey.remove(record.key());
+    changesByKey.put(record.key(), record);
     recordsByKey.remove(record.key());
     if (record.value() != null) {
       recordsByKey.put(record.key(), record);
@@ -47,16 +52,11 @@ final class RecordLog {
   }
 
   /**
-   * The library writes a classic group only when a rebalance ends. This brings the record up to an
-   * unfinished one, in which the last assignment still holds. Members that have joined since own
+   * The library writes a classic group only when a rebalance ends. This brings {@code value} up to
+   * an unfinished one, in which the last assignment still holds. Members that have joined since own
    * nothing, and join again. Returns false if no member remains.
    */
-  boolean recordRebalance(String group, int generation, Set<String> memberIds) {
-    CoordinatorRecord record = recordsByKey.get(new GroupMetadataKey().setGroup(group));
-    if (record == null) {
-      return false;
-    }
-    var value = (GroupMetadataValue) record.value().message();
+  static boolean addRebalance(GroupMetadataValue value, int generation, Set<String> memberIds) {
     var members = new ArrayList<>(value.members());
     members.removeIf(member -> !memberIds.contains(member.memberId()));
     if (!members.isEmpty()) {
@@ -109,13 +109,24 @@ final class RecordLog {
     return record == null ? 0 : ((GroupMetadataValue) record.value().message()).generation();
   }
 
-  List<StateMachineSnapshot.Record> encodeRecords() {
-    return recordsByKey.values().stream()
-        .map(record ->
-            StateMachineSnapshot.Record.newBuilder()
-                .setKey(ByteString.copyFrom(SERDE.serializeKey(record)))
-                .setValue(ByteString.copyFrom(SERDE.serializeValue(record)))
-                .build())
-        .toList();
+  /** Returns the changes since the last call, or with {@code takesAll} all records. */
+  List<Record> takeRecords(boolean takesAll) {
+    List<Record> records =
+        (takesAll ? recordsByKey : changesByKey)
+            .values().stream().map(RecordLog::encodeRecord).toList();
+    clearChanges();
+    return records;
+  }
+
+  void clearChanges() {
+    changesByKey.clear();
+  }
+
+  private static Record encodeRecord(CoordinatorRecord record) {
+    var encoded = Record.newBuilder().setKey(ByteString.copyFrom(SERDE.serializeKey(record)));
+    if (record.value() != null) {
+      encoded.setValue(ByteString.copyFrom(SERDE.serializeValue(record)));
+    }
+    return encoded.build();
   }
 }

@@ -198,14 +198,11 @@ public record GroupApis(
         LeaveGroupRequest.class,
         request -> request.data().groupId(),
         (group, client, request, respond) ->
-            group
-                .getClassicMembership()
-                .leaveGroup(
-                    client,
-                    request.normalizedData(),
-                    response ->
-                        respond.accept(
-                            new LeaveGroupResponse(response, request.version()).data())));
+            respond.accept(
+                new LeaveGroupResponse(
+                        group.getClassicMembership().leaveGroup(client, request.normalizedData()),
+                        request.version())
+                    .data()));
     registerMembershipApi(
         ApiKeys.CONSUMER_GROUP_HEARTBEAT,
         1,
@@ -265,7 +262,7 @@ public record GroupApis(
                                   disconnectOutdatedLeader(
                                       connection, result.getValue(), response.getValue());
                                 }
-                                callback.accept(response);
+                                result.getValue().respondAfterWrite(response, callback);
                               });
                           releaseHandlerMemory(call);
                         } else if (result.hasErrorCode(ErrorCode.NOT_COORDINATOR)

@@ -51,7 +51,7 @@ record LeaveForwarder(GroupService groups) {
         leave, errorCode -> callback.accept(Result.ofValue(response.setErrorCode(errorCode))));
   }
 
-  /** Any failure, also that of a coordinator of an earlier release, keeps the local refusal. */
+  /** Any failure keeps the local refusal. */
   private void sendLeave(ClassicLeaveRequest.Builder leave, Consumer<Short> callback) {
     leave.setReceiverId(groups.getLocator().membership().getLocalMember().getBrokerId());
     new CoordinatorRetries<ClassicLeaveResponse>(

@@ -13,8 +13,6 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupEpoch;
 import io.seglog.protocol.message.GroupOffsets;
-import io.seglog.protocol.message.GroupTopic;
-import io.seglog.protocol.message.OffsetSessionSnapshot;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.StartChange;
@@ -49,12 +47,6 @@ public final class OffsetSession {
   private static final int MAX_QUEUE_BYTES = 4 << 20;
   private static final long MAX_REFRESH_INTERVAL_MILLIS = TimeUnit.HOURS.toMillis(1);
 
-  /** The bits of a sequence above this count hold the membership version. */
-  private static final int COMMIT_COUNT_BITS = 32;
-
-  private static final Failure RELEASED =
-      Failures.create(ErrorCode.NOT_COORDINATOR, "the offset session has moved to another broker");
-
   private record Commit(
       List<CommittedOffset> offsets,
       List<StartChange> startChanges,
@@ -69,7 +61,7 @@ public final class OffsetSession {
   private final boolean hasPredecessor;
   private final long idleMillis;
   private final long previousEpoch;
-  private final long previousSequence;
+  private final boolean continuesMembership;
   private final CoalescedTask sendTask;
   private final SessionStarts starts;
   private final Deque<Commit> queue = new ArrayDeque<>();
@@ -85,7 +77,7 @@ public final class OffsetSession {
   private long lastSequence;
   private boolean isRequestInFlight;
   private boolean isRefreshDue;
-  private boolean isReleased;
+  private long outageCount;
   private boolean hasMembers;
 
   /** Whether the shard may still apply a write that has not succeeded. The next write fences it. */
@@ -100,20 +92,21 @@ public final class OffsetSession {
   private OffsetSession(
       EventLoop eventLoop,
       MetadataService metadata,
-      GroupTopic key,
+      AdvanceGroupEpoch advance,
       GroupOffsets stored,
       long timeoutNanos) {
     this.eventLoop = eventLoop;
     this.metadata = metadata;
     this.timeoutNanos = timeoutNanos;
-    writer = GroupEpoch.newBuilder().setKey(key).setEpoch(stored.getEpoch()).build();
+    writer = GroupEpoch.newBuilder().setKey(advance.getKey()).setEpoch(stored.getEpoch()).build();
     coordinatorChanged = stored.getCoordinatorChanged();
     // The reply to a repeated advance has no previous epoch.
     hasPredecessor =
         stored.getPreviousEpoch() != 0 || coordinatorChanged || stored.getOffsetsCount() > 0;
     idleMillis = stored.getIdleMillis();
     previousEpoch = stored.getPreviousEpoch();
-    previousSequence = stored.getPreviousSequence();
+    continuesMembership = advance.hasRestoredOutageCount();
+    outageCount = advance.getMembership().getOutageCount();
     hasMembers = stored.getHasMembers();
     confirmedHasMembers = hasMembers;
     stored.getOffsetsList().forEach(this::confirmOffset);
@@ -122,24 +115,18 @@ public final class OffsetSession {
   }
 
   /**
-   * Advances the epoch of {@code key}. The offsets do not expire while the session is open, and
-   * expire at most {@code retentionMillis} after it ends. {@code timeoutNanos} applies to each
+   * Sends {@code request} under a new id. The offsets do not expire while the session is open, and
+   * expire at most its {@code retention_millis} after it ends. {@code timeoutNanos} applies to each
    * shard request of the session.
    */
   public static void openSession(
       Environment environment,
       MetadataService metadata,
-      GroupTopic key,
-      int coordinatorId,
-      long retentionMillis,
+      AdvanceGroupEpoch request,
       long timeoutNanos,
       Consumer<Result<OffsetSession>> callback) {
-    var advance =
-        AdvanceGroupEpoch.newBuilder()
-            .setKey(key)
-            .setRequestId(environment.random().nextLong())
-            .setCoordinatorId(coordinatorId)
-            .setRetentionMillis(retentionMillis);
+    AdvanceGroupEpoch advance =
+        request.toBuilder().setRequestId(environment.random().nextLong()).build();
     metadata.submitOperation(
         Operation.newBuilder().setAdvanceGroupEpoch(advance).build(),
         timeoutNanos,
@@ -150,74 +137,26 @@ public final class OffsetSession {
                   new OffsetSession(
                       environment.eventLoop(),
                       metadata,
-                      key,
+                      advance,
                       result.getGroupOffsets(),
                       timeoutNanos);
-              session.startRefreshing(retentionMillis);
+              session.startRefreshing(advance.getRetentionMillis());
               callback.accept(Result.ofValue(session));
             }));
   }
 
-  /**
-   * Continues a session that another broker has {@linkplain #releaseSession released}. This needs
-   * no request, so it works while the shard is down, and cannot revive a fenced session.
-   */
-  public static OffsetSession resumeSession(
-      EventLoop eventLoop,
-      MetadataService metadata,
-      OffsetSessionSnapshot snapshot,
-      long retentionMillis,
-      long timeoutNanos) {
-    GroupEpoch writer = snapshot.getWriter();
-    var stored =
-        GroupOffsets.newBuilder()
-            .setEpoch(writer.getEpoch())
-            .setHasMembers(snapshot.getHasMembers());
-    var session =
-        new OffsetSession(eventLoop, metadata, writer.getKey(), stored.build(), timeoutNanos);
-    session.lastSequence = snapshot.getLastSequence();
-    session.isWriteUnresolved = snapshot.getIsWriteUnresolved();
-    // The sender's refresh may have been almost due, and the session may move again before ours is.
-    session.isRefreshDue = true;
-    session.startRefreshing(retentionMillis);
-    return session;
+  /** Stores, with the next request, that the members of every lower count are outdated. */
+  public void setOutageCount(long newCount) {
+    if (outageCount < newCount) {
+      outageCount = newCount;
+      isRefreshDue = true;
+      sendTask.requestRun();
+    }
   }
 
-  /**
-   * Ends this object's use of the session. Commits that have not been sent fail. One in flight has
-   * a lower sequence than any of the successor.
-   */
-  public OffsetSessionSnapshot releaseSession() {
-    close();
-    isReleased = true;
-    sendTask.requestRun();
-    return takeSnapshot();
-  }
-
-  /** Tells the shard at once that the members of every earlier snapshot are outdated. */
-  public void advanceMembershipVersion() {
-    lastSequence = (getMembershipVersion(lastSequence) + 1) << COMMIT_COUNT_BITS;
-    isRefreshDue = true;
-    sendTask.requestRun();
-  }
-
-  /**
-   * Returns whether this session has ended that of {@code snapshot}, and the shard had no write of
-   * a later membership version.
-   */
-  public boolean isSuccessorOf(OffsetSessionSnapshot snapshot) {
-    return snapshot.getWriter().equals(writer.toBuilder().setEpoch(previousEpoch).build())
-        && getMembershipVersion(previousSequence)
-            <= getMembershipVersion(snapshot.getLastSequence());
-  }
-
-  public OffsetSessionSnapshot takeSnapshot() {
-    return OffsetSessionSnapshot.newBuilder()
-        .setWriter(writer)
-        .setLastSequence(lastSequence)
-        .setHasMembers(hasMembers)
-        .setIsWriteUnresolved(isWriteUnresolved)
-        .build();
+  /** Returns whether the previous session had the members that this one has restored. */
+  public boolean continuesMembership() {
+    return continuesMembership;
   }
 
   public GroupEpoch getWriter() {
@@ -249,7 +188,7 @@ public final class OffsetSession {
     return isWriteUnresolved || !queue.isEmpty() || starts.hasPendingChange();
   }
 
-  /** Returns a lower bound. A resumed session knows only its own commits. */
+  /** Returns the number of ranges that have had an offset. */
   public int getCommittedRangeCount() {
     return committedRanges.cardinality();
   }
@@ -353,10 +292,6 @@ public final class OffsetSession {
     refreshTimer.cancel();
   }
 
-  private static long getMembershipVersion(long sequence) {
-    return sequence >> COMMIT_COUNT_BITS;
-  }
-
   private void startRefreshing(long retentionMillis) {
     long intervalMillis = Math.clamp(retentionMillis / 8, 1, MAX_REFRESH_INTERVAL_MILLIS);
     refreshTimer =
@@ -373,12 +308,6 @@ public final class OffsetSession {
       return;
     }
     List<Commit> commits = takeCommits();
-    if (isReleased) {
-      isRefreshDue = false;
-      sendTask.requestRun();
-      completeCommits(commits, Result.ofFailure(RELEASED));
-      return;
-    }
     var changes = new TreeMap<Integer, CommittedOffset>();
     commits.forEach(
         commit -> commit.offsets().forEach(offset -> changes.put(offset.getRangeIndex(), offset)));
@@ -414,12 +343,7 @@ public final class OffsetSession {
             confirmedHasMembers = sentHasMembers;
             isWriteUnresolved = false;
           }
-          completeCommits(
-              commits,
-              isReleased && result.hasErrorCode(ErrorCode.OUT_OF_ORDER_SEQUENCE)
-                  // An earlier attempt may have preceded the successor's first write.
-                  ? Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, RELEASED.getMessage())
-                  : result.flatMap(_ -> Result.DONE));
+          completeCommits(commits, result.flatMap(_ -> Result.DONE));
         });
   }
 
@@ -448,6 +372,7 @@ public final class OffsetSession {
             .setWriter(writer)
             .setSequence(++lastSequence)
             .setHasMembers(hasMembers)
+            .setOutageCount(outageCount)
             .addAllStartChanges(startChanges)
             .addAllOffsets(changes);
     return Operation.newBuilder().setCommitOffsets(commit).build();

@@ -107,8 +107,7 @@ final class OffsetTable {
     if (entry != null && !isRetry) {
       reply
           .setIdleMillis(entry.computeIdleMillis(context.timeMillis()))
-          .setPreviousEpoch(entry.getEpoch())
-          .setPreviousSequence(entry.getLastSequence());
+          .setPreviousEpoch(entry.getEpoch());
     }
     if (entry == null) {
       if (!reserveCapacity(GroupEntry.EMPTY_SIZE_BYTES, null, context)) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.metadata.MetadataCluster;
 import io.seglog.metadata.TestBroker;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -109,9 +110,10 @@ class OffsetSessionTest {
             OffsetSession.openSession(
                 broker.environment,
                 broker.router,
-                key,
-                /* coordinatorId= */ 0,
-                RETENTION_SECONDS * 1000L,
+                AdvanceGroupEpoch.newBuilder()
+                    .setKey(key)
+                    .setRetentionMillis(RETENTION_SECONDS * 1000L)
+                    .build(),
                 TIMEOUT_NANOS,
                 callback));
     return result.getValue();

@@ -39,9 +39,7 @@ class OffsetTableTest {
 
     assertThat(advanced.getOffsetsList()).containsExactly(buildOffset(0, 5));
     assertThat(advanced.getPreviousEpoch()).isEqualTo(epoch);
-    assertThat(advanced.getPreviousSequence()).isOne();
-    assertThat(advanceEpoch(key, 2))
-        .isEqualTo(advanced.toBuilder().clearPreviousEpoch().clearPreviousSequence().build());
+    assertThat(advanceEpoch(key, 2)).isEqualTo(advanced.toBuilder().clearPreviousEpoch().build());
     assertFailure(commitOffsets(2, buildOffset(0, 6)), ErrorCode.STALE_EPOCH);
     assertFailure(deleteOffsets(), ErrorCode.STALE_EPOCH);
     assertThat(fetchOffsets()).containsExactly(buildOffset(0, 5));

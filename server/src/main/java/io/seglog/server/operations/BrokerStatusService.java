@@ -128,7 +128,7 @@ record BrokerStatusService(
         .setStorageHealth(health.name())
         .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
         .setPendingReplicaCount(statuses.stream().mapToInt(LoopStatus::pendingReplicaCount).sum())
-        .setPendingGroupCount(broker.controlLoop().groups().getHandover().countPendingGroups())
+        .setPendingGroupCount(broker.controlLoop().groups().getMover().countPendingGroups())
         .setPendingPredecessorCount(broker.controlLoop().membership().getPendingPredecessorCount())
         .setHostedShardCount(shardHost.countMemberships())
         .setLedShardCount(

@@ -76,7 +76,7 @@ public final class GracefulShutdown {
       return;
     }
     LOG.info("stopping with activeReplicaCount={}", replicaCount);
-    broker.controlLoop().groups().getHandover().awaitCompletion(this::drainProducers);
+    broker.controlLoop().groups().getMover().awaitCompletion(this::drainProducers);
   }
 
   private void drainProducers() {

@@ -9,6 +9,7 @@ import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.Empty;
@@ -58,9 +59,11 @@ class GroupFaultTest {
             OffsetSession.openSession(
                 other.environment(),
                 other.router(),
-                key,
-                /* coordinatorId= */ 99,
-                600_000,
+                AdvanceGroupEpoch.newBuilder()
+                    .setKey(key)
+                    .setCoordinatorId(99)
+                    .setRetentionMillis(600_000)
+                    .build(),
                 ShardAccess.TIMEOUT_NANOS,
                 callback));
     cluster.<Empty>awaitValue(callback ->
