@@ -54,12 +54,6 @@ public final class GroupConsumer implements ClientLoop.Resource {
   /** The id that each topic had when it was first assigned to this consumer. */
   private final Map<String, TopicKey> firstTopicIdsByName = new HashMap<>();
 
-  /** The greatest position that each range had at a revocation, until its topic id changes. */
-  private final Map<TopicRange, Long> revokedPositions = new HashMap<>();
-
-  /** The id that the topic of each range had when the range was last assigned. */
-  private final Map<TopicRange, TopicKey> lastTopicIdsByRange = new HashMap<>();
-
   private volatile Assignment latestAssignment = Assignment.NONE;
   private volatile @Nullable Failure heartbeatRefusal;
   private volatile long lastPollNanos;
@@ -140,35 +134,48 @@ public final class GroupConsumer implements ClientLoop.Resource {
    *
    * @throws SeglogException if any topic failed; the others may be committed. After {@code
    *     UNKNOWN_MEMBER} or a retryable failure, keep polling: the uncommitted records are delivered
-   *     again. {@code UNKNOWN_TOPIC} refuses an offset in a recreated topic that is beyond the
-   *     records that polls have returned, because it may belong to the deleted topic.
+   *     again. {@code UNKNOWN_TOPIC} refuses an offset of a deleted topic. Take each range from
+   *     {@link ConsumerRecord#range}: after a recreation, one without a topic id is refused too.
    */
   public synchronized void commit(Map<TopicRange, Long> offsets) {
     offsets.forEach((range, offset) -> {
       Arguments.checkInterval("offset", offset, 0L, Long.MAX_VALUE);
-      if (!appliedAssignment.topicIdsByRange().containsKey(range)) {
+      if (!appliedAssignment
+          .topicIdsByRange()
+          .containsKey(new TopicRange(range.topic(), range.index()))) {
         throw new IllegalArgumentException("range " + range + " is not assigned to this member");
       }
     });
-    var validOffsets = new LinkedHashMap<>(offsets);
-    validOffsets.entrySet().removeIf(entry -> isOfDeletedTopic(entry.getKey(), entry.getValue()));
-    storeOffsets(validOffsets);
+    var validOffsets = new LinkedHashMap<TopicRange, Long>();
     offsets.forEach((range, offset) -> {
-      if (!validOffsets.containsKey(range)) {
+      if (isOfAssignedTopic(range)) {
+        validOffsets.put(range, offset);
+      }
+    });
+    storeOffsets(validOffsets);
+    for (TopicRange range : offsets.keySet()) {
+      // A caller's map keeps the entry of a deleted topic beside that of its successor.
+      if (!validOffsets.containsKey(new TopicRange(range.topic(), range.index()))) {
         throw new SeglogException(
             Failures.create(
                 ErrorCode.UNKNOWN_TOPIC,
-                "offset=%d of %s is beyond the records returned since the topic was created again"
-                    .formatted(offset, range)));
+                "the topic of %s was created again, and offset=%d %s"
+                    .formatted(
+                        range,
+                        offsets.get(range),
+                        range.topicId() == null
+                            ? "may belong to the deleted one; commit it under"
+                                + " ConsumerRecord.range()"
+                            : "belongs to the deleted one")));
       }
-    });
+    }
   }
 
-  private boolean isOfDeletedTopic(TopicRange range, long offset) {
-    return offset > ranges.getPositions().getOrDefault(range, 0L)
-        && offset > revokedPositions.getOrDefault(range, 0L)
-        && !Objects.equals(
-            firstTopicIdsByName.get(range.topic()), appliedAssignment.topicIdsByRange().get(range));
+  /** A range without an id stands for the first topic of its name that this member has had. */
+  private boolean isOfAssignedTopic(TopicRange range) {
+    TopicKey topicId =
+        range.topicId() == null ? firstTopicIdsByName.get(range.topic()) : range.topicId().toKey();
+    return Objects.equals(topicId, appliedAssignment.topicIdsByRange().get(range));
   }
 
   private void storeOffsets(Map<TopicRange, Long> offsets) {
@@ -219,18 +226,12 @@ public final class GroupConsumer implements ClientLoop.Resource {
       completeAutoCommit();
       lastCommit = CompletableFuture.completedFuture(Map.of());
       revokedRanges.forEach(processedOffsets::remove);
-      revokedRanges.forEach(range ->
-          revokedPositions.merge(range, ranges.getPositions().getOrDefault(range, 0L), Math::max));
+
       ranges.removeRanges(revokedRanges);
     }
     ranges.addRanges(subtractRanges(next, appliedAssignment));
     next.topicIdsByRange()
-        .forEach((range, topicId) -> {
-          firstTopicIdsByName.putIfAbsent(range.topic(), topicId);
-          if (!topicId.equals(lastTopicIdsByRange.put(range, topicId))) {
-            revokedPositions.remove(range);
-          }
-        });
+        .forEach((range, topicId) -> firstTopicIdsByName.putIfAbsent(range.topic(), topicId));
     appliedAssignment = next;
     loop.execute(() -> getSession().confirmAssignment(next));
   }

@@ -7,6 +7,7 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -275,8 +276,10 @@ public final class GroupSession {
     for (TopicAssignment topic : response.getAssignmentList()) {
       topic
           .getRangeIndexesList()
-          .forEach(
-              index -> ranges.put(new TopicRange(topic.getTopic(), index), topic.getTopicId()));
+          .forEach(index ->
+              ranges.put(
+                  new TopicRange(topic.getTopic(), index, TopicId.fromKey(topic.getTopicId())),
+                  topic.getTopicId()));
     }
     if (!ranges.equals(assignment.topicIdsByRange())) {
       ownedRanges.addAll(ranges.entrySet());

@@ -2,7 +2,6 @@ package io.seglog.server.listener;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
@@ -13,39 +12,55 @@ import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.protocol.message.ErrorCode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks a native group member whose topic is deleted and created again. */
 class GroupRecreationTest extends ClientFixture {
   private static final Duration POLL_STEP = Duration.ofMillis(100);
 
-  @Test
-  void refusesOffsetOfDeletedTopicBeyondReturnedRecords() {
-    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 10, /* newCount= */ 2)) {
-      assertThatThrownBy(() -> consumer.commit(Map.of(range, 10L)))
-          .isInstanceOfSatisfying(
-              SeglogException.class,
-              e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC));
+  private final List<ConsumerRecord> polledRecords = new ArrayList<>();
+
+  @ParameterizedTest
+  @CsvSource({"10, 2", "2, 10", "5, 5"})
+  void refusesOffsetOfDeletedTopic(int oldCount, long newCount) {
+    try (GroupConsumer consumer = readAcrossRecreation(oldCount, (int) newCount)) {
+      for (TopicRange oldRange : List.of(polledRecords.getFirst().range(), range)) {
+        assertThatThrownBy(() -> consumer.commit(Map.of(oldRange, (long) oldCount)))
+            .isInstanceOfSatisfying(
+                SeglogException.class,
+                e -> assertThat(e.getCode()).isEqualTo(ErrorCode.UNKNOWN_TOPIC));
+      }
       assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join()).isEmpty();
 
-      consumer.commit(Map.of(range, 2L));
+      consumer.commit(Map.of(polledRecords.getLast().range(), newCount));
+    }
+
+    assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join())
+        .isEqualTo(Map.of(range, newCount));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOnlyNewOffsetOfMapThatHasBoth(boolean isOldOffsetLast) {
+    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 10, /* newCount= */ 2)) {
+      var offsets = new HashMap<TopicRange, Long>();
+      (isOldOffsetLast ? polledRecords.reversed() : polledRecords)
+          .forEach(record -> offsets.merge(record.range(), record.offset() + 1, Math::max));
+
+      consumer.commit(offsets);
     }
 
     assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join())
         .isEqualTo(Map.of(range, 2L));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void refusesOffsetOfDeletedTopicWithinReturnedRecords() {
-    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 2, /* newCount= */ 10)) {
-      assertAll(() -> assertThatThrownBy(() -> consumer.commit(Map.of(range, 2L))));
-    }
   }
 
   @Test
@@ -90,7 +105,9 @@ class GroupRecreationTest extends ClientFixture {
       while (consumer.getAssignment().size() != 2) {
         consumer.poll(Duration.ZERO);
       }
-      Map<TopicRange, Long> offsets = Map.of(range, 1L, new TopicRange(topic, 1), 1L);
+      Map<TopicRange, Long> offsets =
+          polledRecords.subList(1, 3).stream()
+              .collect(Collectors.toMap(ConsumerRecord::range, _ -> 1L));
 
       consumer.commit(offsets);
 
@@ -109,10 +126,10 @@ class GroupRecreationTest extends ClientFixture {
     return consumer;
   }
 
-  private static void pollRecords(GroupConsumer consumer, int recordCount) {
-    int polledCount = 0;
-    while (polledCount < recordCount) {
-      polledCount += consumer.poll(POLL_STEP).size();
+  private void pollRecords(GroupConsumer consumer, int recordCount) {
+    int endCount = polledRecords.size() + recordCount;
+    while (polledRecords.size() < endCount) {
+      polledRecords.addAll(consumer.poll(POLL_STEP));
     }
   }
 
