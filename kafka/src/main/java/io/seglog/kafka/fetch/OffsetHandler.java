@@ -12,7 +12,6 @@ import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -215,10 +214,8 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
    * a deleted topic of the same name.
    */
   private static long computeEpochEnd(SegmentPage page, int epoch) {
-    boolean isOfDeletedTopic =
-        page.hasTopicFirstEpoch()
-            ? epoch < page.getTopicFirstEpoch()
-            : page.getSegmentsCount() == 0 || epoch < Segments.getFirstEpoch(page.getSegments(0));
+    // No record has epoch 0, so such a position is an application's, or one from another cluster.
+    boolean isOfDeletedTopic = epoch > 0 && epoch < page.getTopicFirstEpoch();
     return isOfDeletedTopic ? page.getStartOffset() : Long.MAX_VALUE;
   }
 

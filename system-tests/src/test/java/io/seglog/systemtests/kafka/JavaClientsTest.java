@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicCollection;
@@ -52,6 +53,23 @@ class JavaClientsTest {
   @AfterEach
   void closeAdmin() {
     admin.close();
+  }
+
+  @Test
+  void resumesSeekWithLeaderEpochZeroInRecreatedTopic() {
+    String name = WireTopic.createTopic(CLUSTER, 1, Map.of()).name();
+    CLUSTER.getAdmin().deleteTopic(name).join();
+    CLUSTER.getAdmin().createTopic(name, 1, Map.of()).join();
+    try (var producer = clients.createProducer(Map.of())) {
+      List.of("a", "b", "c")
+          .forEach(value -> awaitResult(producer.send(new ProducerRecord<>(name, value))));
+    }
+
+    try (var consumer = clients.createConsumer(name, "earliest")) {
+      consumer.seek(new TopicPartition(name, 0), new OffsetAndMetadata(2, Optional.of(0), ""));
+
+      assertThat(JavaClients.pollValues(consumer, 1)).containsExactly("c");
+    }
   }
 
   @Test
