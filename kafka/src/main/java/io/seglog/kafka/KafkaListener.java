@@ -177,6 +177,7 @@ public final class KafkaListener {
     Cancellable timeout =
         security == null ? Cancellable.NONE : limitUnauthenticatedConnection(connection, security);
     limiter.beginHandshake(connection);
+    connection.monitorOutages();
     return new ConnectionHandler() {
       @Override
       public boolean admitFrame(int sizeBytes) {

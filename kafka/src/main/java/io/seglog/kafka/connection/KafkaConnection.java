@@ -502,6 +502,13 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
         && TOPIC_ADMIN_APIS.contains(call.getHeader().apiKey())
         && isolationCheck.getAsBoolean()) {
       call.closeConnection();
+    } else if (SendTimeBound.isAdminChange(call.getRequest())
+        && connection.mayBeDelayedByOutage()) {
+      // Only a caller that still waits repeats the request.
+      logRefusal(
+          call.getHeader(),
+          new ApiException("a network outage may have delayed the change past its timeout"));
+      call.closeConnection();
     } else {
       registry.dispatchCall(call);
     }

@@ -6,7 +6,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +53,17 @@ public final class SendTimeBound {
     this.environment = environment;
     this.responses = responses;
     notBeforeNanos = startNanos;
+  }
+
+  /**
+   * Returns whether {@code request} changes a topic, or a group's offsets without being its member.
+   */
+  static boolean isAdminChange(AbstractRequest request) {
+    return switch (request.apiKey()) {
+      case DELETE_GROUPS, OFFSET_DELETE -> true;
+      case OFFSET_COMMIT -> ((OffsetCommitRequest) request).data().generationIdOrMemberEpoch() < 0;
+      default -> CHANGE_APIS.contains(request.apiKey());
+    };
   }
 
   long getNotBeforeNanos() {

@@ -60,6 +60,19 @@ public interface Connection {
     close();
   }
 
+  /**
+   * Starts detecting network outages, which needs a probe every 2 s while the connection is idle.
+   */
+  default void monitorOutages() {}
+
+  /**
+   * Returns whether the current frame may have waited in an outage of 5 s or more. This needs
+   * {@link #monitorOutages}, and Linux.
+   */
+  default boolean mayBeDelayedByOutage() {
+    return false;
+  }
+
   /** Sets the size above which a received frame closes the connection before it is buffered. */
   void setMaxFrameBytes(int maxFrameBytes);
 

@@ -56,6 +56,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable Channel channel;
   private @Nullable ConnectionHandler handler;
   private @Nullable BufferMonitor bufferMonitor;
+  private @Nullable OutageMonitor outageMonitor;
   private @Nullable Runnable firstDataListener;
   private int maxFrameBytes = Frames.MAX_SIZE_BYTES;
   private int unflushedBytes;
@@ -228,6 +229,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   }
 
   @Override
+  public void monitorOutages() {
+    if (channel != null) {
+      outageMonitor = new OutageMonitor();
+      Transport.enableOutageProbes(channel);
+      sampleOutage();
+    }
+  }
+
+  private void sampleOutage() {
+    Transport.sampleOutage(requireNonNull(channel), requireNonNull(outageMonitor))
+        .ifPresent(delayNanos -> scheduleTask(delayNanos, this::sampleOutage));
+  }
+
+  @Override
+  public boolean mayBeDelayedByOutage() {
+    return outageMonitor != null && outageMonitor.mayBeDelayed(System.nanoTime());
+  }
+
+  @Override
   public void setMaxFrameBytes(int maxFrameBytes) {
     this.maxFrameBytes = maxFrameBytes;
   }
@@ -314,6 +334,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         firstDataListener.run();
       }
       dataReceived = true;
+      if (outageMonitor != null) {
+        outageMonitor.recordData(System.nanoTime());
+      }
       assembler.addChunk((ByteBuf) message);
       deliverFrames();
       reportMemoryUsage();

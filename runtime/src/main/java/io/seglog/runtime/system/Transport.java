@@ -17,6 +17,8 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import java.lang.reflect.Method;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 
 /** Selects Netty's epoll transport where its native library loads, and NIO elsewhere. */
@@ -54,6 +56,38 @@ final class Transport {
           .config()
           .setTcpKeepIdle(KEEPALIVE_IDLE_SECONDS)
           .setTcpKeepIntvl(KEEPALIVE_INTERVAL_SECONDS);
+    }
+  }
+
+  /**
+   * Makes an idle channel probe its peer for {@link OutageMonitor}. Only Linux reports the answers.
+   */
+  static void enableOutageProbes(Channel channel) {
+    if (channel instanceof EpollSocketChannel socket) {
+      socket
+          .config()
+          .setTcpKeepIdle(OutageMonitor.KEEPALIVE_IDLE_SECONDS)
+          .setTcpKeepIntvl(OutageMonitor.KEEPALIVE_INTERVAL_SECONDS)
+          .setTcpKeepCnt(OutageMonitor.KEEPALIVE_PROBE_COUNT);
+    }
+  }
+
+  /**
+   * Passes the TCP state to {@code monitor}, and returns the delay until the next sample, if any.
+   */
+  static OptionalLong sampleOutage(Channel channel, OutageMonitor monitor) {
+    if (!(channel instanceof EpollSocketChannel socket) || !socket.isOpen()) {
+      return OptionalLong.empty();
+    }
+    try {
+      EpollTcpInfo info = socket.tcpInfo();
+      return OptionalLong.of(
+          monitor.recordSample(
+              TimeUnit.MILLISECONDS.toNanos(Math.min(info.lastAckRecv(), info.lastDataRecv())),
+              Math.max(info.probes(), info.retransmits()),
+              System.nanoTime()));
+    } catch (ChannelException e) {
+      return OptionalLong.empty(); // The next read reports the error.
     }
   }
 
