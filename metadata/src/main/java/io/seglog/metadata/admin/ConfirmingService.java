@@ -4,9 +4,9 @@ import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ChangeConfirmation;
-import io.seglog.protocol.message.ChangeOrigin;
 import io.seglog.protocol.message.ChangeTimes;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
@@ -21,7 +21,8 @@ import java.util.function.Consumer;
  * of the shard's leader and then confirms the sender, so that reading precedes the call's return,
  * wherever the write is delayed afterwards.
  */
-record ConfirmingService(MetadataService metadata, RpcCall<?, ?> call) implements MetadataService {
+record ConfirmingService(MetadataService metadata, LeaderClockReader clocks, RpcCall<?, ?> call)
+    implements MetadataService {
   /** Covers a round trip to the client, and the way back to the leader. */
   private static final long MAX_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -61,31 +62,47 @@ record ConfirmingService(MetadataService metadata, RpcCall<?, ?> call) implement
                     result -> {
                       if (!result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
                         callback.accept(result);
-                      } else if (attemptCount > 1) {
-                        submitWrite(write, attemptCount - 1, timeoutNanos, callback);
                       } else {
-                        // The client repeats the request, which it would not do for STALE_EPOCH.
-                        callback.accept(
-                            Result.ofFailure(
-                                ErrorCode.OVERLOADED, result.getFailure().getMessage()));
+                        repeatWrite(write, attemptCount - 1, timeoutNanos, result, callback);
                       }
                     })));
   }
 
+  /** The leader may have refused the router's resend of a write that it has already proposed. */
+  private void repeatWrite(
+      Operation write,
+      int attemptCount,
+      long timeoutNanos,
+      Result<OperationResult> refusal,
+      Consumer<Result<OperationResult>> callback) {
+    Result<OperationResult> unknownOutcome =
+        Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, refusal.getFailure().getMessage());
+    if (attemptCount == 0) {
+      callback.accept(unknownOutcome);
+    } else {
+      submitWrite(
+          write,
+          attemptCount,
+          timeoutNanos,
+          result ->
+              callback.accept(
+                  result.isFailure() && Failures.isRetryable(result.getFailure())
+                      ? unknownOutcome
+                      : result));
+    }
+  }
+
   private void fetchConfirmation(
       Operation write, long timeoutNanos, Consumer<Result<ChangeConfirmation>> callback) {
-    var check = ChangeOrigin.newBuilder().setNameHash(Operations.getNameHash(write));
-    metadata.submitOperation(
-        Operation.newBuilder().setCheckChange(check).build(),
+    clocks.readClock(
+        Operations.getNameHash(write),
         timeoutNanos,
         Result.forwardFailure(
             callback,
-            result -> {
+            times -> {
               long readNanos = call.getChannel().getEnvironment().clock().getNanoTime();
               call.confirmSender(sender ->
-                  callback.accept(
-                      sender.map(
-                          value -> convertTimes(value, result.getChangeTimes(), readNanos))));
+                  callback.accept(sender.map(value -> convertTimes(value, times, readNanos))));
             }));
   }
 

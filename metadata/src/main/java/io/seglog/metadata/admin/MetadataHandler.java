@@ -38,12 +38,13 @@ public final class MetadataHandler {
     rpc.registerMethod(
         ClientMethods.READ_CLUSTER_TIME,
         call -> new ClusterTimeRequest(rpc, call).pingPeers(membership));
+    LeaderClockReader clocks = admin.createClockReader();
     var pacer = new ResponsePacer(rpc.getEnvironment());
     rpc.registerMethod(
         ClientMethods.METADATA,
         call -> {
           TopicAdmin confirmingAdmin =
-              admin.wrapMetadata((metadata, _) -> new ConfirmingService(metadata, call));
+              admin.wrapMetadata((metadata, _) -> new ConfirmingService(metadata, clocks, call));
           handleCall(
               call, restrictAdmin.apply(confirmingAdmin, call.getChannel()), membership, pacer);
         });

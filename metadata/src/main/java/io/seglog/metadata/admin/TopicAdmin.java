@@ -66,6 +66,10 @@ public final class TopicAdmin {
     return new LeaderSuggester(rpc, membership, datacenter);
   }
 
+  LeaderClockReader createClockReader() {
+    return new LeaderClockReader(metadata, environment.eventLoop());
+  }
+
   /** Executes {@code operation}, unless its kind is reserved for brokers. */
   public void executeOperation(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {

@@ -18,13 +18,21 @@ class OutageMonitorTest {
     "after the backlog, 5, 3, 20, 23, false",
     "long after the outage, 5, 3, 140, 140, false"
   })
-  void reportsOnlyBytesThatOutageMayHaveDelayed(String description, int silenceSeconds, int unansweredCount, int dataSeconds, int querySeconds, boolean expected) {
+  void reportsOnlyBytesThatOutageMayHaveDelayed(
+      String description,
+      int silenceSeconds,
+      int unansweredCount,
+      int dataSeconds,
+      int querySeconds,
+      boolean expected) {
     var monitor = new OutageMonitor();
 
     monitor.recordSample(SECONDS.toNanos(silenceSeconds), unansweredCount, 0);
     monitor.recordData(SECONDS.toNanos(dataSeconds));
     monitor.recordData(SECONDS.toNanos(querySeconds));
 
-    assertThat(monitor.mayBeDelayed(SECONDS.toNanos(querySeconds))).as(description).isEqualTo(expected);
+    assertThat(monitor.mayBeDelayed(SECONDS.toNanos(querySeconds)))
+        .as(description)
+        .isEqualTo(expected);
   }
 }

@@ -24,13 +24,13 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.junit.jupiter.api.Test;
 
 /**
- * Real clients time out in an outage, and their kernel retransmits the changes after it. The cluster
- * and the clients run in a network namespace of their own.
+ * Real clients time out in an outage, and their kernel retransmits the changes after it. The
+ * cluster and the clients run in a network namespace of their own.
  */
 class NetworkOutageTest {
   private static final List<String> UNSHARE = List.of("unshare", "--net", "--map-root-user");
   private static final String NFT = "/usr/sbin/nft";
- private static final int CALL_TIMEOUT_MILLIS = 3000;
+  private static final int CALL_TIMEOUT_MILLIS = 3000;
   private static final int FETCH_COUNT = 32;
 
   /** Counted from the last call's timeout. */
@@ -71,7 +71,9 @@ class NetworkOutageTest {
 
   /** Runs inside the namespace. */
   static void main() throws InterruptedException {
-    assertThat(runProgram("", "ip", "-brief", "link", "show", "up")).as("a new namespace has no active interface").isBlank();
+    assertThat(runProgram("", "ip", "-brief", "link", "show", "up"))
+        .as("a new namespace has no active interface")
+        .isBlank();
     runProgram("", "ip", "link", "set", "lo", "up");
     try (var cluster = new TestCluster(3, Map.of())) {
       cluster.startCluster();
@@ -97,10 +99,17 @@ class NetworkOutageTest {
 
       delayChanges(cluster);
 
-      assertThat(names).allSatisfy(name -> assertThat(cluster.getAdmin().lookupTopic(name)).succeedsWithin(TestCluster.TIMEOUT));
+      assertThat(names)
+          .allSatisfy(name ->
+              assertThat(cluster.getAdmin().lookupTopic(name)).succeedsWithin(TestCluster.TIMEOUT));
       assertThat(groups.fetchOffsets("group", "java").join()).isEqualTo(offsets);
       for (int index = 0; index < FETCH_COUNT; index++) {
-        assertThat(WireTopic.getFetchResults(slowClient.receiveResponse()).getFirst().records().sizeInBytes()).isGreaterThan(900_000);
+        assertThat(
+                WireTopic.getFetchResults(slowClient.receiveResponse())
+                    .getFirst()
+                    .records()
+                    .sizeInBytes())
+            .isGreaterThan(900_000);
       }
       requireDeletion(idleClient, idleTopic);
       requireDeletion(slowClient, slowTopic);
@@ -109,18 +118,31 @@ class NetworkOutageTest {
 
   /** Returns once the brokers have received the changes. */
   private static void delayChanges(TestCluster cluster) throws InterruptedException {
-    List<String> addresses = cluster.readState().brokers().stream().map(broker -> broker.kafkaAddress()).toList();
+    List<String> addresses =
+        cluster.readState().brokers().stream().map(broker -> broker.kafkaAddress()).toList();
     String bootstrap = String.join(",", addresses);
     runProgram(OUTAGE_RULES.formatted(bootstrap.replaceAll("[^,]*:", "")), NFT, "-f", "-");
     List<CompletableFuture<String>> scripts =
         List.of(
-            ClientScripts.startScript("librdkafka_late_delete.py", "", List.of(bootstrap, "librdkafka")),
-            ClientScripts.startScript("kafkajs_late_delete.cjs", "", List.of(bootstrap, "kafkajs")));
-    try (Admin deleter = new JavaClients(cluster).createAdmin(); Admin resetter = new JavaClients(cluster).createAdmin()) {
-      List.of(deleter, resetter).forEach(admin -> JavaClients.awaitResult(admin.listTopics().names()));
-      var deletion = deleter.deleteTopics(List.of("java"), new DeleteTopicsOptions().timeoutMs(CALL_TIMEOUT_MILLIS));
-      var reset = resetter.alterConsumerGroupOffsets("group", Map.of(new TopicPartition("java", 0), new OffsetAndMetadata(5)), new AlterConsumerGroupOffsetsOptions().timeoutMs(CALL_TIMEOUT_MILLIS));
-      assertThat(List.of(deletion.all(), reset.all())).allSatisfy(call -> assertThatThrownBy(call::get).hasCauseInstanceOf(TimeoutException.class));
+            ClientScripts.startScript(
+                "librdkafka_late_delete.py", "", List.of(bootstrap, "librdkafka")),
+            ClientScripts.startScript(
+                "kafkajs_late_delete.cjs", "", List.of(bootstrap, "kafkajs")));
+    try (Admin deleter = new JavaClients(cluster).createAdmin();
+        Admin resetter = new JavaClients(cluster).createAdmin()) {
+      List.of(deleter, resetter)
+          .forEach(admin -> JavaClients.awaitResult(admin.listTopics().names()));
+      var deletion =
+          deleter.deleteTopics(
+              List.of("java"), new DeleteTopicsOptions().timeoutMs(CALL_TIMEOUT_MILLIS));
+      var reset =
+          resetter.alterConsumerGroupOffsets(
+              "group",
+              Map.of(new TopicPartition("java", 0), new OffsetAndMetadata(5)),
+              new AlterConsumerGroupOffsetsOptions().timeoutMs(CALL_TIMEOUT_MILLIS));
+      assertThat(List.of(deletion.all(), reset.all()))
+          .allSatisfy(
+              call -> assertThatThrownBy(call::get).hasCauseInstanceOf(TimeoutException.class));
     }
     assertThat(scripts).allSatisfy(script -> assertThat(script.join().strip()).isEqualTo("failed"));
     Thread.sleep(OUTAGE);
@@ -136,7 +158,8 @@ class NetworkOutageTest {
   }
 
   private static void requireDeletion(WireClient client, WireTopic topic) {
-    var request = new DeleteTopicsRequestData().setTopicNames(List.of(topic.name())).setTimeoutMs(5000);
+    var request =
+        new DeleteTopicsRequestData().setTopicNames(List.of(topic.name())).setTimeoutMs(5000);
     var response = (DeleteTopicsResponseData) client.callApi(request, 5);
     assertThat(response.responses().iterator().next().errorCode()).isZero();
   }
