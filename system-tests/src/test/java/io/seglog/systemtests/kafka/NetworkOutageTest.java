@@ -36,22 +36,6 @@ class NetworkOutageTest {
   /** Counted from the last call's timeout. */
   private static final Duration OUTAGE = Duration.ofSeconds(4);
 
-  /**
-   * Drops all that a client sends on a connection, from its first DeleteTopics (API key 20) or
-   * OffsetCommit (8) on. The key follows the 4 bytes of the frame's size.
-   */
-  private static final String OUTAGE_RULES =
-      """
-      table ip outage {
-        set cut_ports { type inet_service; flags dynamic; }
-        chain input {
-          type filter hook input priority 0;
-          tcp dport { %s } @ih,0,16 0 @ih,32,16 { 8, 20 } add @cut_ports { tcp sport }
-          tcp sport @cut_ports drop
-        }
-      }
-      """;
-
   @Test
   void dropsDelayedChangesAndKeepsIdleAndSlowClients() {
     assumeTrue(
@@ -121,7 +105,7 @@ class NetworkOutageTest {
     List<String> addresses =
         cluster.readState().brokers().stream().map(broker -> broker.kafkaAddress()).toList();
     String bootstrap = String.join(",", addresses);
-    runProgram(OUTAGE_RULES.formatted(bootstrap.replaceAll("[^,]*:", "")), NFT, "-f", "-");
+    runProgram(formatOutageRules(bootstrap.replaceAll("[^,]*:", "")), NFT, "-f", "-");
     List<CompletableFuture<String>> scripts =
         List.of(
             ClientScripts.startScript(
@@ -150,6 +134,24 @@ class NetworkOutageTest {
     runProgram("", NFT, "delete", "table", "ip", "outage");
     TestCluster.waitUntil("the changes are retransmitted", () -> countUnsentStreams() == 0);
     Thread.sleep(Duration.ofSeconds(1));
+  }
+
+  /**
+   * Drops all that a client sends on a connection, from its first DeleteTopics (API key 20) or
+   * OffsetCommit (8) on. The key follows the 4 bytes of the frame's size.
+   */
+  private static String formatOutageRules(String kafkaPorts) {
+    return """
+    table ip outage {
+      set cut_ports { type inet_service; flags dynamic; }
+      chain input {
+        type filter hook input priority 0;
+        tcp dport { %s } @ih,0,16 0 @ih,32,16 { 8, 20 } add @cut_ports { tcp sport }
+        tcp sport @cut_ports drop
+      }
+    }
+    """
+        .formatted(kafkaPorts);
   }
 
   /** Returns the number of closed connections whose last bytes are not acknowledged. */
