@@ -23,6 +23,7 @@ import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.FailedSends;
+import io.seglog.kafka.produce.ForwardRoutes;
 import io.seglog.kafka.produce.LocalAppender;
 import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
@@ -86,15 +87,11 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    appenders = new LoopAppenders(context, localAppender);
+    var forwardRoutes = new ForwardRoutes(context, directory, metadata::findRouteHint);
+    appenders = new LoopAppenders(context, localAppender, forwardRoutes);
     var produceHandler =
         new ProduceHandler(
-            context,
-            directory,
-            metadata::findHintedId,
-            redirectedBatches,
-            failedSends,
-            appendersByLoop);
+            context, directory, forwardRoutes, redirectedBatches, failedSends, appendersByLoop);
     produceHandler.registerApis(registry);
     producerDrain =
         new ProducerDrain(

@@ -115,22 +115,21 @@ public final class KafkaListener {
    * leader.
    *
    * <p>KafkaJS would reconnect with its old metadata unless the port closes, but other clients need
-   * the port of each listed broker. Producers that may be KafkaJS therefore stay until {@code
+   * the port of each listed broker. Gateway producers therefore stay until {@code
    * isRemovalStarted}, which cannot be cancelled.
    */
   public void disconnectUnacknowledgedProducers(
       boolean isRemovalStarted, Consumer<Boolean> callback) {
     queryDrains(
-        (drain, done) -> done.accept(isRemovalStarted && drain.mayHaveKafkaJsProducer()),
-        includesKafkaJs -> {
-          if (includesKafkaJs) {
+        (drain, done) -> done.accept(isRemovalStarted && drain.hasReconnectingProducer()),
+        closesPort -> {
+          if (closesPort) {
             socket.cancel();
             socket = Cancellable.NONE;
           }
           queryDrains(
               (drain, done) ->
-                  done.accept(
-                      drain.disconnectForwardedProducers(includesKafkaJs, isRemovalStarted)),
+                  done.accept(drain.disconnectForwardedProducers(closesPort, isRemovalStarted)),
               callback);
         });
   }

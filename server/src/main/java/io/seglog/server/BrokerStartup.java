@@ -12,7 +12,6 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
-import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.network.Connection;
@@ -223,7 +222,6 @@ final class BrokerStartup {
             control.environment().eventLoop(),
             control.groups(),
             context.requestMemory(),
-            new MemoryBudget(context.requestMemory().getLimitBytes()),
             context.security()),
         limiter);
   }

@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * What the adapters of all loops share. Loading this class loads no Kafka class.
  *
  * @param groups confined to {@code controlLoop}
- * @param recreationWaitMemory counts the part of {@code requestMemory} that Produce requests hold
- *     while they wait for a deleted topic, and has the same limit
  * @param security null if it is off
  */
 public record BrokerServices(
@@ -23,7 +21,6 @@ public record BrokerServices(
     EventLoop controlLoop,
     GroupService groups,
     MemoryBudget requestMemory,
-    MemoryBudget recreationWaitMemory,
     @Nullable BrokerSecurity security) {
   /** Returns whether this broker reaches neither a majority of the brokers nor any shard. */
   public boolean isIsolated() {

@@ -22,6 +22,7 @@ public final class ClientProfile {
   /** The first Metadata version that can forbid the creation of topics. */
   public static final int FIRST_AUTO_CREATION_VERSION = 4;
 
+  private static final int KAFKAJS_PRODUCE_VERSION = 7;
   private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
 
   private final ClientLibrary library;
@@ -92,8 +93,21 @@ public final class ClientProfile {
     return request.acks() == 0 || usesGateway();
   }
 
-  /** KafkaJS gives the sequences of a failed request to other records, also if it was stored. */
-  public boolean mayReuseSequences() {
+  /**
+   * KafkaJS gives the sequences of a failed request to other records, also if it was stored. Only
+   * its Produce version tells it from some of the other unnamed libraries.
+   */
+  public boolean mayReuseSequences(ProduceRequest request) {
+    return usesGateway() && request.version() == KAFKAJS_PRODUCE_VERSION;
+  }
+
+  /** kafka-python discards a response that it reads together with the end of the stream. */
+  public boolean mayDiscardLastResponse() {
+    return usesGateway();
+  }
+
+  /** KafkaJS reconnects to a broker without a metadata refresh until that refuses connections. */
+  public boolean mayReconnectUntilRefused() {
     return usesGateway();
   }
 

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardAppend;
 import io.seglog.protocol.message.ForwardedAppend;
+import io.seglog.protocol.message.Route;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends, on one loop, the batches whose producers cannot be trusted to retry: those with {@code
- * acks=0}, and those that may be from KafkaJS. This broker retries for them, also at other brokers.
+ * Appends, on one loop, the batches that their producers do not send to another broker: those with
+ * {@code acks=0}, and those of gateway clients. This broker forwards and retries them.
  */
 public final class AppendForwarder {
   private static final Logger LOG = LoggerFactory.getLogger(AppendForwarder.class);
@@ -31,6 +32,7 @@ public final class AppendForwarder {
 
   private final AdapterContext context;
   private final LocalAppender localAppender;
+  private final ForwardRoutes routes;
   private final SequenceAssigner sequenceAssigner;
   private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
 
@@ -39,7 +41,8 @@ public final class AppendForwarder {
 
   private long nextLogNanos;
 
-  AppendForwarder(AdapterContext context, LocalAppender localAppender) {
+  AppendForwarder(AdapterContext context, LocalAppender localAppender, ForwardRoutes routes) {
+    this.routes = routes;
     this.localAppender = localAppender;
     sequenceAssigner = new SequenceAssigner(context.getEnvironment().random());
     this.context = context;
@@ -63,10 +66,27 @@ public final class AppendForwarder {
   }
 
   private void enqueueBatch(RangeId rangeId, BatchView batch, AppendGroup group, int tag) {
-    queuesByRange
-        .computeIfAbsent(
-            rangeId, _ -> new RetryQueue(context, this, localAppender, sequenceAssigner, rangeId))
-        .addBatch(batch, group, tag);
+    RetryQueue queue = queuesByRange.get(rangeId);
+    if (queue == null) {
+      // Any other client takes this broker for the leader.
+      Route route =
+          group.usesGateway() ? routes.selectRoute(rangeId, group.getDescribedRoute(tag)) : null;
+      queue = new RetryQueue(context, this, rangeId, route);
+      queuesByRange.put(rangeId, queue);
+    }
+    queue.addBatch(batch, group, tag);
+  }
+
+  LocalAppender getLocalAppender() {
+    return localAppender;
+  }
+
+  ForwardRoutes getRoutes() {
+    return routes;
+  }
+
+  SequenceAssigner getSequenceAssigner() {
+    return sequenceAssigner;
   }
 
   /** Logs, at a limited rate, a failure of which a producer with {@code acks=0} never learns. */

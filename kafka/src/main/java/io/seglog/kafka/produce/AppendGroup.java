@@ -5,7 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.message.Failure;
@@ -31,10 +32,8 @@ final class AppendGroup implements KafkaAppendListener {
   private final RangeServices owner;
   private final KafkaConnection connection;
   private final long clientKey;
-  private final boolean mayOvertake;
-  private final GapPolicy gapPolicy;
-  private final ProduceRequest request;
-  private final boolean isFromKafkaJs;
+  private final PendingProduce produce;
+  private final ClientProfile profile;
   private final long retryTimeoutNanos;
   private final long notBeforeNanos;
   private final List<PartitionAppend> appends = new ArrayList<>();
@@ -51,29 +50,37 @@ final class AppendGroup implements KafkaAppendListener {
     this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.owner = owner;
-    isFromKafkaJs = produce.isFromKafkaJs();
+    this.produce = produce;
+    profile = produce.getProfile();
     retryTimeoutNanos = produce.getRetryTimeoutNanos();
     notBeforeNanos = produce.getNotBeforeNanos();
     KafkaCall<ProduceRequest> call = produce.getCall();
     connection = call.getConnection();
-    mayOvertake = connection.getClientLibrary().handlesAllRetries();
-    // A sequence error is fatal to librdkafka.
-    gapPolicy =
-        connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA
-            ? GapPolicy.ALLOW_AFTER_UNCLEAN_SEAL
-            : GapPolicy.REFUSE;
     clientKey =
         ((long) connection.getRemoteAddress().host().hashCode() << Integer.SIZE)
             + call.getHeader().clientId().hashCode();
-    request = call.getRequest();
   }
 
   boolean expectsResponse() {
-    return request.acks() != 0;
+    return produce.expectsResponse();
   }
 
-  boolean isFromKafkaJs() {
-    return isFromKafkaJs;
+  boolean usesGateway() {
+    return profile.usesGateway();
+  }
+
+  /** See {@link PendingProduce#isAbandoned}. */
+  boolean isAbandoned() {
+    return produce.isAbandoned();
+  }
+
+  TopicSelector getTopic(int tag) {
+    return appends.get(tag).getTopic();
+  }
+
+  /** See {@link PartitionAppend#getDescribedRoute}. */
+  @Nullable Route getDescribedRoute(int tag) {
+    return appends.get(tag).getDescribedRoute();
   }
 
   @Nullable DuplicateCheck getDuplicateCheck(int tag) {
@@ -84,6 +91,8 @@ final class AppendGroup implements KafkaAppendListener {
   AppendOptions createOptions(int tag) {
     PartitionAppend append = appends.get(tag);
     BatchSequence sequence = append.getSequence();
+    GapPolicy gapPolicy =
+        profile.failsOnSequenceError() ? GapPolicy.ALLOW_AFTER_UNCLEAN_SEAL : GapPolicy.REFUSE;
     return AppendOptions.ofWriter(
             sequence == null ? clientKey : sequence.producerId(), /* isClientNearby= */ false)
         .withOrder(append.getOrder(), gapPolicy)
@@ -163,7 +172,7 @@ final class AppendGroup implements KafkaAppendListener {
   public void onAppendFailed(int tag, Failure failure) {
     PartitionAppend append = appends.get(tag);
     BatchSequence sequence = append.getSequence();
-    if (failure.hasRoute() && sequence != null && mayOvertake) {
+    if (failure.hasRoute() && sequence != null && profile.handlesAllRetries()) {
       RedirectedBatches.announceRedirect(
           owner, failure.getRoute().getLeaderId(), requireNonNull(append.getRangeId()), sequence);
     }

@@ -2,16 +2,20 @@ package io.seglog.kafka.produce;
 
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.record.RecordCursor;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.zip.CRC32C;
 
 /**
  * Identifies the keys, values and headers of a batch. It omits the timestamps, because KafkaJS
  * assigns new ones to each attempt.
+ *
+ * @param recordHashSum a sum with one term for each record, for {@link SendDigest}
  */
-record BatchDigest(int recordCount, ByteString sha256) {
+record BatchDigest(int recordCount, ByteString sha256, long recordHashSum) {
   static BatchDigest computeDigest(BatchView batch) {
     MessageDigest digest;
     try {
@@ -20,14 +24,22 @@ record BatchDigest(int recordCount, ByteString sha256) {
       throw new AssertionError("every JVM provides SHA-256", e);
     }
     ByteBuffer keySize = ByteBuffer.allocate(Integer.BYTES);
+    var checksum = new CRC32C();
+    long recordHashSum = 0;
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
       while (cursor.nextRecord()) {
         // The content starts after the key's length, and includes the lengths of its other fields.
         digest.update(keySize.putInt(0, cursor.getKeySizeBytes()).array());
-        digest.update(RetainedBatchComparison.sliceContent(cursor).nioBuffer());
+        ByteBuffer content = RetainedBatchComparison.sliceContent(cursor).nioBuffer();
+        long sizeBytes = content.remaining();
+        checksum.reset();
+        checksum.update(content.duplicate());
+        recordHashSum += Hashes.mixBits(sizeBytes << Integer.SIZE | checksum.getValue());
+        digest.update(content);
       }
     }
-    return new BatchDigest(batch.getRecordCount(), ByteString.copyFrom(digest.digest()));
+    return new BatchDigest(
+        batch.getRecordCount(), ByteString.copyFrom(digest.digest()), recordHashSum);
   }
 }

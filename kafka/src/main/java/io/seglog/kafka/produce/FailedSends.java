@@ -5,8 +5,8 @@ import io.seglog.protocol.message.ForwardAppend.Repetition;
 import io.seglog.runtime.limits.LruCache;
 
 /**
- * The batches of the idempotent KafkaJS sends that this broker has failed, each until its producer
- * sends the next batch to that range. Thread-safe, because the producer may reconnect to any loop.
+ * The idempotent KafkaJS sends that have failed at this broker, each until its producer continues.
+ * Thread-safe, because the producer may reconnect to any loop.
  */
 public final class FailedSends {
   private static final int MEMORY_BYTES = 4 << 20;
@@ -19,6 +19,29 @@ public final class FailedSends {
 
   private final LruCache<Key, FailedBatch> batchesByKey =
       new LruCache<>(MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+
+  private record SendKey(long producerId, long recordsHash) {}
+
+  private final LruCache<SendKey, Long> layoutHashesBySend =
+      new LruCache<>(MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+
+  /** Records a request that its producer will retry, although some batches may be stored. */
+  synchronized void recordRetriedSend(SendDigest send) {
+    layoutHashesBySend.putValue(
+        new SendKey(send.producerId(), send.recordsHash()), send.layoutHash());
+  }
+
+  /**
+   * Returns whether {@code send} has the records of a retried request in other partitions, whose
+   * leaders cannot recognize them. KafkaJS partitions records without a key anew for each attempt.
+   * It matches each recorded request once, because the refusal ends the send.
+   */
+  synchronized boolean checkRepartitioned(SendDigest send) {
+    var key = new SendKey(send.producerId(), send.recordsHash());
+    Long layoutHash = layoutHashesBySend.findValue(key);
+    layoutHashesBySend.removeValue(key);
+    return layoutHash != null && layoutHash != send.layoutHash();
+  }
 
   /** Only one batch follows each failure. A further one may be a retry of that batch. */
   synchronized SequenceReuse recordSubmission(

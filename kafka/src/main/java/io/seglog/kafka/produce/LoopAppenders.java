@@ -4,7 +4,7 @@ import io.seglog.kafka.cluster.AdapterContext;
 
 /** What stands between Kafka batches and the ranges of one loop. Confined to that loop. */
 public record LoopAppenders(LocalAppender local, AppendForwarder forwarder) {
-  public LoopAppenders(AdapterContext context, LocalAppender local) {
-    this(local, new AppendForwarder(context, local));
+  public LoopAppenders(AdapterContext context, LocalAppender local, ForwardRoutes routes) {
+    this(local, new AppendForwarder(context, local, routes));
   }
 }

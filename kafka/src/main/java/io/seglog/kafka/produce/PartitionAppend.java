@@ -42,6 +42,8 @@ final class PartitionAppend {
   private volatile boolean shardUnavailable;
   private BatchOrder order = BatchOrder.UNCHECKED;
   private @Nullable DuplicateCheck duplicateCheck;
+  private @Nullable BatchDigest digest;
+  private @Nullable Route describedRoute;
   private @Nullable Route resendRoute;
   private boolean reported;
   private boolean forwarded;
@@ -88,6 +90,25 @@ final class PartitionAppend {
     return sequence;
   }
 
+  /** Reads a valid batch, and returns null if its producer is not idempotent. */
+  @Nullable BatchSequence readSequence() {
+    return BatchSequence.readSequence(createView());
+  }
+
+  /** Makes the leader compare the records of a valid batch if its sequence is repeated. */
+  void computeDigest() {
+    digest = BatchDigest.computeDigest(createView());
+  }
+
+  @Nullable BatchDigest getDigest() {
+    return digest;
+  }
+
+  /** Returns the range's route in the last description that the connection's loop has. */
+  @Nullable Route getDescribedRoute() {
+    return describedRoute;
+  }
+
   /** Requires a sequence. */
   SequenceTracker getTracker() {
     return requireNonNull(tracker);
@@ -131,12 +152,14 @@ final class PartitionAppend {
   /** Sets everything that {@link #submitBatch} needs, which may run on another loop. */
   void prepareSubmission(
       RangeId range,
+      @Nullable Route route,
       boolean isShardUnavailable,
       ProduceResponder responder,
       RedirectedBatches redirectedBatches) {
     rangeId = range;
+    describedRoute = route;
     shardUnavailable = isShardUnavailable;
-    sequence = BatchSequence.readSequence(createView());
+    sequence = readSequence();
     if (sequence != null) {
       tracker = responder.getTracker(range);
       order = tracker.recordSubmission(sequence);
@@ -146,15 +169,11 @@ final class PartitionAppend {
       }
       if (sequence.epoch() > 0) {
         duplicateCheck = tracker.getCompletedOffsets(sequence.producerId());
-      } else if (produce.isFromKafkaJs()) {
+      } else if (digest != null) {
         duplicateCheck =
             responder
                 .getFailedSends()
-                .recordSubmission(
-                    range,
-                    sequence,
-                    BatchDigest.computeDigest(createView()),
-                    tracker.getFailedSendOffset());
+                .recordSubmission(range, sequence, digest, tracker.getFailedSendOffset());
       }
     }
   }

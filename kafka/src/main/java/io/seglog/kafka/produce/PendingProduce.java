@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.BatchView;
@@ -13,16 +13,16 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.runtime.limits.MemoryBudget.Reservation;
-import io.seglog.runtime.limits.MemoryBudget.Threshold;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 
@@ -31,25 +31,14 @@ final class PendingProduce {
   private static final Failure SHARD_TIMEOUT =
       Failures.create(ErrorCode.TIMEOUT, "the append waits for an unavailable metadata shard");
 
+  static final Failure CONNECTION_CLOSING =
+      Failures.create(ErrorCode.NOT_LEADER, "the broker is closing the connection");
+
   private static final int MAX_RETRY_MILLIS = 10_000;
   private static final int UNACKNOWLEDGED_RETRY_MILLIS = 30_000;
 
-  /** Limits the request timeout that this broker waits for on behalf of idempotent KafkaJS. */
-  private static final int MAX_HELD_TIMEOUT_MILLIS = 35_000;
-
-  /** Leaves a part of {@code request.memory.bytes} for the requests to existing topics. */
-  private static final Threshold LARGE_RECREATION_WAIT = new Threshold(1 / 2.0, 1);
-
-  /** Higher, so that large requests do not end the wait of small ones. */
-  private static final Threshold SMALL_RECREATION_WAIT = new Threshold(5 / 8.0, 1);
-
-  private static final int MAX_SMALL_RESERVATION_BYTES = 256 << 10;
-
-  /** The default client ids of unnamed libraries that resend every unanswered batch. */
-  private static final List<String> PYTHON_CLIENT_ID_PREFIXES =
-      List.of("kafka-python-", "aiokafka-");
-
-  private static final String SARAMA_CLIENT_ID = "sarama";
+  /** A retriable error can cost an idempotent KafkaJS producer its send, so it comes later. */
+  private static final int MAX_IDEMPOTENT_RETRY_MILLIS = 26_000;
 
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
@@ -69,11 +58,9 @@ final class PendingProduce {
   private final long startNanos;
   private final long notBeforeNanos;
   private int maxBatchBytes;
-  private boolean fromKafkaJs;
-  private boolean idempotent;
+  private long producerId = BatchView.NO_PRODUCER_ID;
+  private @Nullable SendDigest digest;
   private boolean outageProbed;
-  private @Nullable Reservation recreationWaitReservation;
-  private boolean recreationWaitRefused;
 
   PendingProduce(
       AdapterContext context,
@@ -119,44 +106,75 @@ final class PendingProduce {
     return call.getRequest().acks() != 0;
   }
 
-  /**
-   * Returns whether a retriable error could lose the batches. KafkaJS omits from a retry those
-   * whose new leader has already answered another part of the same send, and reports success.
-   */
+  ClientProfile getProfile() {
+    return call.getConnection().getProfile();
+  }
+
   boolean isRetriedByBroker() {
-    return call.getConnection().getClientLibrary().needsBrokerRetries(call.getRequest());
-  }
-
-  /** Identifies the producer by a valid {@code batch}, before that is submitted. */
-  void identifyProducer(ByteBuf batch) {
-    if (!expectsResponse()
-        || !isRetriedByBroker()
-        || call.getVersion() != ClientLibrary.MAX_KAFKAJS_VERSION) {
-      return;
-    }
-    var view = new BatchView();
-    view.wrapBuffer(batch, 0);
-    idempotent = view.getProducerId() != BatchView.NO_PRODUCER_ID;
-    // Other libraries write -1 as the leader epoch or, without idempotence, as the producer epoch.
-    // Only idempotent sarama and kafka-python have the same header.
-    fromKafkaJs =
-        view.getLeaderEpoch() == 0
-            && view.getProducerEpoch() == 0
-            && !call.getHeader().clientId().equals(SARAMA_CLIENT_ID)
-            && !hasPythonClientId();
+    return getProfile().needsBrokerRetries(call.getRequest());
   }
 
   /**
-   * Returns whether the request should get no retriable error. KafkaJS then refreshes its metadata,
-   * partitions the whole send again, and omits the brokers that have answered it.
+   * Returns whether the batches wait for an unavailable shard while that delays no other shard. A
+   * gateway client may have few retries or none, and KafkaJS repeats the stored part of a send too.
    */
-  boolean isFromKafkaJs() {
-    return fromKafkaJs;
+  boolean awaitsShard() {
+    return getProfile().usesGateway() && expectsResponse();
   }
 
-  /** Returns whether the producer's concurrent sends may wait in the client for this response. */
-  boolean mayDelayOtherSends() {
-    return fromKafkaJs && idempotent;
+  boolean mayReuseSequences() {
+    return getProfile().mayReuseSequences(call.getRequest()) && expectsResponse();
+  }
+
+  /** Returns whether the connection has closed before the response. Thread-safe. */
+  boolean isAbandoned() {
+    return expectsResponse() && responder.isClosed();
+  }
+
+  /** Takes note of an append whose batch is valid. */
+  void addValidBatch(PartitionAppend append) {
+    BatchSequence sequence = append.readSequence();
+    if (sequence != null) {
+      producerId = sequence.producerId();
+      if (mayReuseSequences()) {
+        append.computeDigest();
+      }
+    }
+  }
+
+  /**
+   * Returns why no batch of the request may be stored, or null. Call it once, after all are added.
+   */
+  @Nullable Failure checkRequest() {
+    if (followsOutputClose && expectsResponse()) {
+      // The response may be discarded, and the client would then store the records again.
+      return CONNECTION_CLOSING;
+    }
+    if (producerId != BatchView.NO_PRODUCER_ID) {
+      digest = SendDigest.computeDigest(producerId, appends);
+    }
+    return digest != null && responder.getFailedSends().checkRepartitioned(digest)
+        ? EpochGuard.POSSIBLE_DUPLICATE
+        : null;
+  }
+
+  /**
+   * KafkaJS acts on the first error of a response, and rewinds the sequences of all its batches.
+   */
+  void recordSendResult(FailedSends failedSends) {
+    Errors error =
+        appends.stream()
+            .map(append -> Errors.forCode(append.getResponse().errorCode()))
+            .filter(code -> code != Errors.NONE)
+            .findFirst()
+            .orElse(Errors.NONE);
+    if (call.isAbandoned() || error.exception() instanceof RetriableException) {
+      if (digest != null && appends.stream().anyMatch(append -> append.getRangeId() != null)) {
+        failedSends.recordRetriedSend(digest);
+      }
+    } else if (error != Errors.NONE) {
+      appends.forEach(append -> append.recordFailedSend(failedSends));
+    }
   }
 
   /** Returns for how long this broker may retry a batch that is submitted now. */
@@ -168,69 +186,22 @@ final class PendingProduce {
 
   /** Returns for how much longer this broker may submit a batch again. */
   long getRemainingRetryNanos() {
-    int timeoutMillis;
+    // A response must precede the client's timeout.
+    long timeoutMillis = call.getRequest().timeout();
+    long retryMillis;
     if (!expectsResponse()) {
-      timeoutMillis = UNACKNOWLEDGED_RETRY_MILLIS;
-    } else if (fromKafkaJs && idempotent) {
-      timeoutMillis = getHeldTimeoutMillis() * 3 / 4;
+      retryMillis = UNACKNOWLEDGED_RETRY_MILLIS;
+    } else if (producerId != BatchView.NO_PRODUCER_ID) {
+      retryMillis = Math.min(timeoutMillis * 3 / 4, MAX_IDEMPOTENT_RETRY_MILLIS);
     } else {
-      // A response must precede the client's timeout.
-      timeoutMillis = Math.min(call.getRequest().timeout() / 2, MAX_RETRY_MILLIS);
+      retryMillis = Math.min(timeoutMillis / 2, MAX_RETRY_MILLIS);
     }
-    return getRemainingNanos(timeoutMillis);
-  }
-
-  /** Returns whether the request may keep its memory while it waits for a deleted topic. */
-  boolean tryReserveRecreationWait() {
-    if (recreationWaitReservation == null) {
-      recreationWaitReservation = context.broker().recreationWaitMemory().openReservation();
-      long sizeBytes = call.getReservation().getSizeBytes();
-      recreationWaitRefused =
-          !recreationWaitReservation.tryGrowWithin(
-              sizeBytes,
-              sizeBytes > MAX_SMALL_RESERVATION_BYTES
-                  ? LARGE_RECREATION_WAIT
-                  : SMALL_RECREATION_WAIT);
-    }
-    return !recreationWaitRefused;
+    return TimeUnit.MILLISECONDS.toNanos(retryMillis) - getElapsedNanos();
   }
 
   /** Returns whether the end of the connection's output must wait for this request's response. */
   boolean delaysOutputClose() {
     return expectsResponse() && isRetriedByBroker() && !followsOutputClose;
-  }
-
-  /**
-   * Returns whether a valid {@code batch} must not be stored, because its response may be
-   * discarded. KafkaJS would reuse the sequence of an idempotent batch for other records, which can
-   * fail its retry. It may never resend a part of a send to several brokers. Batches without a
-   * producer id, and those of a producer whose sends span partitions, are therefore stored.
-   */
-  boolean mustRefuseBatch(ByteBuf batch) {
-    if (!followsOutputClose
-        || !expectsResponse()
-        || (responder.sendsToSeveralPartitions() && fromKafkaJs)) {
-      return false;
-    }
-    var view = new BatchView();
-    view.wrapBuffer(batch, 0);
-    return view.getProducerId() != BatchView.NO_PRODUCER_ID
-        || !isRetriedByBroker()
-        || hasPythonClientId();
-  }
-
-  /**
-   * Returns whether the producer may be KafkaJS, which keeps its metadata while it can reconnect.
-   * Other producers with acks=0 must leave before the port closes, which can take long.
-   */
-  boolean mayNeedClosedPort() {
-    return call.getConnection().getClientLibrary().mayBeKafkaJs(call.getRequest())
-        && (expectsResponse()
-            || !(hasPythonClientId() || call.getHeader().clientId().equals(SARAMA_CLIENT_ID)));
-  }
-
-  boolean hasPythonClientId() {
-    return PYTHON_CLIENT_ID_PREFIXES.stream().anyMatch(call.getHeader().clientId()::startsWith);
   }
 
   boolean isComplete() {
@@ -277,13 +248,9 @@ final class PendingProduce {
   }
 
   void completeStep() {
-    if (--pendingStepCount > 0) {
-      return;
+    if (--pendingStepCount == 0) {
+      responder.handleCompleteProduce();
     }
-    if (recreationWaitReservation != null) {
-      recreationWaitReservation.release();
-    }
-    responder.handleCompleteProduce();
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */
@@ -291,7 +258,7 @@ final class PendingProduce {
     List<AppendGroup> slowGroups = List.copyOf(submittedGroups);
     submittedGroups.clear();
     slowGroups.forEach(AppendGroup::stopHoldingReports);
-    if (fromKafkaJs) {
+    if (awaitsShard()) {
       probeOutages(outageProbe);
       return;
     }
@@ -321,13 +288,5 @@ final class PendingProduce {
         outageProbe.probeShard(
             TopicId.generate(name, context.getEnvironment().random()),
             () -> slowAppends.forEach(append -> append.reportShardOutage(SHARD_TIMEOUT))));
-  }
-
-  private int getHeldTimeoutMillis() {
-    return Math.clamp(call.getRequest().timeout(), 0, MAX_HELD_TIMEOUT_MILLIS);
-  }
-
-  private long getRemainingNanos(int timeoutMillis) {
-    return TimeUnit.MILLISECONDS.toNanos(timeoutMillis) - getElapsedNanos();
   }
 }

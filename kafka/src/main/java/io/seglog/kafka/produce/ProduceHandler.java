@@ -5,12 +5,9 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
-import io.seglog.protocol.TopicId;
 import io.seglog.runtime.limits.LruCache;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -28,7 +25,7 @@ public final class ProduceHandler {
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final TopicDirectory directory;
-  private final Function<String, Optional<TopicId>> hintedIdFinder;
+  private final ForwardRoutes routes;
   private final RedirectedBatches redirectedBatches;
   private final FailedSends failedSends;
 
@@ -43,13 +40,13 @@ public final class ProduceHandler {
   public ProduceHandler(
       AdapterContext context,
       TopicDirectory directory,
-      Function<String, Optional<TopicId>> hintedIdFinder,
+      ForwardRoutes routes,
       RedirectedBatches redirectedBatches,
       FailedSends failedSends,
       IntFunction<LoopAppenders> appendersByLoop) {
     this.appendersByLoop = appendersByLoop;
     this.context = context;
-    this.hintedIdFinder = hintedIdFinder;
+    this.routes = routes;
     this.redirectedBatches = redirectedBatches;
     this.failedSends = failedSends;
     this.directory = directory;
@@ -95,8 +92,7 @@ public final class ProduceHandler {
     if (draining) {
       responder.closeOutputBetweenRequests();
     }
-    return new ProduceSession(
-        context, directory, hintedIdFinder, connection, redirectedBatches, responder);
+    return new ProduceSession(context, directory, routes, connection, redirectedBatches, responder);
   }
 
   /** Ids are random, so a new producer depends on no shard. */

@@ -6,7 +6,7 @@ import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.cluster.LeaderHints;
 import io.seglog.kafka.cluster.TopicDirectory;
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.metadata.admin.ShardMonitor;
@@ -24,7 +24,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
@@ -41,13 +40,8 @@ final class ProduceResponder {
 
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** kafka-python discards a response that it reads together with the end of the stream. */
+  /** See {@link ClientProfile#mayDiscardLastResponse}. */
   private static final long CLOSE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  private static final long QUEUE_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
-  /** Limits the wait for a moment at which no send waits in the client. */
-  private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Limits what one call of {@link #closeAfterReadTimeout} adds after an unobserved interval. */
   private static final long MAX_READ_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -77,17 +71,12 @@ final class ProduceResponder {
   private boolean combinesPartitions;
   private boolean closesAfterResponses;
   private boolean idleCheckScheduled;
-  private boolean mayBeKafkaJs;
-  private boolean sendsToSeveralPartitions;
   private boolean needsCloseDelay;
   private boolean closeScheduled;
-  private boolean awaitsEmptyClientQueue;
+  private volatile boolean closed;
 
   /** When {@link #closesAfterResponses} was set. */
   private long closeStartNanos;
-
-  /** The time of the last response for which other sends may have waited, or null. */
-  private @Nullable Long lastQueueReleaseNanos;
 
   /** The requests with {@code acks=0} so far, and their count at the last {@link #pollBacklog}. */
   private long unacknowledgedRequestCount;
@@ -125,6 +114,7 @@ final class ProduceResponder {
     this.context = context;
     this.directory = directory;
     this.connection = connection;
+    connection.addCloseListener(() -> closed = true);
     caughtUpNanos = context.getNanoTime();
     lastPauseNanos = caughtUpNanos - CATCH_UP_NANOS;
     outageProbe = new ShardOutageProbe(directory.getShardMonitor());
@@ -153,17 +143,7 @@ final class ProduceResponder {
       // A producer that never reads would lose one more write after an orderly close.
       connection.enableResetOnExit();
     }
-    if (!mayBeKafkaJs && produce.mayNeedClosedPort()) {
-      mayBeKafkaJs = true;
-      needsCloseDelay = produce.hasPythonClientId();
-    }
-    if (mayBeKafkaJs && !sendsToSeveralPartitions) {
-      sendsToSeveralPartitions =
-          call.getRequest().data().topicData().stream()
-                  .mapToInt(topic -> topic.partitionData().size())
-                  .sum()
-              > 1;
-    }
+    needsCloseDelay |= produce.expectsResponse() && produce.getProfile().mayDiscardLastResponse();
     scheduleProgressCheck();
     return produce;
   }
@@ -173,11 +153,6 @@ final class ProduceResponder {
     return caughtUpNanos;
   }
 
-  /** Returns whether a producer that may be KafkaJS has named several partitions in one request. */
-  boolean sendsToSeveralPartitions() {
-    return sendsToSeveralPartitions;
-  }
-
   /** Returns whether requests may wait unread, or the oldest is slow. A steady flow is neither. */
   boolean hasDelayedRequests() {
     recordReadState();
@@ -185,32 +160,14 @@ final class ProduceResponder {
         || (!produces.isEmpty() && produces.getFirst().getElapsedNanos() >= CATCH_UP_NANOS);
   }
 
-  /** KafkaJS can lose the records of a request that gets no response. */
+  /**
+   * Refuses later requests that expect a response, and closes once the earlier ones have theirs.
+   */
   void closeOutputBetweenRequests() {
-    if (closesAfterResponses) {
-      closeOutputIfAnswered();
-    } else if (!awaitsEmptyClientQueue) {
-      closeOutputOnceClientQueueIsEmpty(context.getNanoTime() + QUEUE_TIMEOUT_NANOS);
+    if (!closesAfterResponses) {
+      closesAfterResponses = true;
+      closeStartNanos = context.getNanoTime();
     }
-  }
-
-  /** The sends that wait in idempotent KafkaJS would fail without reaching this broker. */
-  private void closeOutputOnceClientQueueIsEmpty(long deadlineNanos) {
-    long nowNanos = context.getNanoTime();
-    // Falls to 0 at the deadline, so that a busy producer is closed in one of its longer pauses.
-    long minIdleNanos = (deadlineNanos - nowNanos) / (QUEUE_TIMEOUT_NANOS / IDLE_INTERVAL_NANOS);
-    awaitsEmptyClientQueue =
-        lastQueueReleaseNanos != null
-            && (isBusy() || nowNanos - lastQueueReleaseNanos < minIdleNanos)
-            && minIdleNanos > 0;
-    if (awaitsEmptyClientQueue) {
-      context
-          .getEventLoop()
-          .schedule(QUEUE_POLL_NANOS, () -> closeOutputOnceClientQueueIsEmpty(deadlineNanos));
-      return;
-    }
-    closesAfterResponses = true;
-    closeStartNanos = nowNanos;
     closeOutputIfAnswered();
   }
 
@@ -235,9 +192,9 @@ final class ProduceResponder {
     }
   }
 
-  /** Returns whether the producer may reconnect without refreshing its metadata. */
-  boolean mayBeKafkaJs() {
-    return mayBeKafkaJs;
+  /** Thread-safe. */
+  boolean isClosed() {
+    return closed;
   }
 
   boolean isClosingOutput() {
@@ -261,7 +218,6 @@ final class ProduceResponder {
     boolean hasNewRequests = polledRequestCount != unacknowledgedRequestCount;
     polledRequestCount = unacknowledgedRequestCount;
     return hasNewRequests
-        || awaitsEmptyClientQueue
         || connection.hasDelayedRequest()
         || (hasUnacknowledgedRequests() && isBusy())
         || produces.stream().anyMatch(PendingProduce::isRetriedByBroker);
@@ -279,7 +235,7 @@ final class ProduceResponder {
     var key = new TrackerKey(connectionNumber, rangeId);
     SequenceTracker tracker = trackersByKey.findValue(key);
     if (tracker == null) {
-      tracker = new SequenceTracker(connection.getClientLibrary());
+      tracker = new SequenceTracker(connection.getProfile());
       trackersByKey.putValue(key, tracker);
     }
     return tracker;
@@ -398,7 +354,9 @@ final class ProduceResponder {
   private void sendResponse(PendingProduce produce) {
     KafkaCall<ProduceRequest> call = produce.getCall();
     var hints =
-        new LeaderHints(context.getMembership(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
+        new LeaderHints(
+            context.getMembership(),
+            call.getVersion() >= FIRST_LEADER_HINT_VERSION && !produce.getProfile().usesGateway());
     boolean failed = false;
     boolean forwarded = false;
     for (PartitionAppend append : produce.getAppends()) {
@@ -406,11 +364,8 @@ final class ProduceResponder {
       forwarded |= append.isForwarded();
       describeResult(append, hints);
     }
-    if (produce.isFromKafkaJs()) {
-      recordSendResult(produce);
-    }
-    if (produce.mayDelayOtherSends()) {
-      lastQueueReleaseNanos = context.getNanoTime();
+    if (produce.mayReuseSequences()) {
+      produce.recordSendResult(failedSends);
     }
     if (call.getRequest().acks() != 0) {
       hints
@@ -425,24 +380,8 @@ final class ProduceResponder {
     }
     recordReadState();
     call.skipResponse();
-    if (forwarded) {
+    if (forwarded && !produce.getProfile().usesGateway()) {
       closeOutputWhenIdle();
-    }
-  }
-
-  /**
-   * KafkaJS acts on the first error of a response, and rewinds the sequences of all its batches.
-   */
-  private void recordSendResult(PendingProduce produce) {
-    boolean isSendFailed =
-        produce.getAppends().stream()
-            .map(append -> Errors.forCode(append.getResponse().errorCode()))
-            .filter(error -> error != Errors.NONE)
-            .findFirst()
-            .filter(error -> !(error.exception() instanceof RetriableException))
-            .isPresent();
-    if (isSendFailed && !produce.getCall().isAbandoned()) {
-      produce.getAppends().forEach(append -> append.recordFailedSend(failedSends));
     }
   }
 
@@ -472,13 +411,13 @@ final class ProduceResponder {
       resendRequestCount.increment();
       append.getTracker().recordResendRequest(requireNonNull(sequence));
       return resendRoute != null
-              && connection.getClientLibrary() == ClientLibrary.JAVA
+              && connection.getProfile().skipsBackoffOnHigherEpoch()
               && hints.isEnabled()
           ? failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(resendRoute).build()
           : failure;
     }
     if (failure.getCode() == ErrorCode.DUPLICATE_SEQUENCE
-        && !connection.getClientLibrary().handlesAllRetries()) {
+        && !connection.getProfile().handlesAllRetries()) {
       // If this client does not resend in order, its state may have started after this batch.
       return EpochGuard.POSSIBLE_DUPLICATE;
     }
@@ -494,7 +433,7 @@ final class ProduceResponder {
    * hinted one, so its metadata is still accepted. See journal/kafka-producer-epochs.md.
    */
   private int selectHintedEpoch(Route route) {
-    return route.getEpoch() + (connection.getClientLibrary() == ClientLibrary.JAVA ? 1 : 0);
+    return route.getEpoch() + (connection.getProfile().skipsBackoffOnHigherEpoch() ? 1 : 0);
   }
 
   private Errors selectError(PartitionAppend append, Failure failure) {
@@ -503,14 +442,8 @@ final class ProduceResponder {
       possibleDuplicateCount.increment();
       error = EpochGuard.POSSIBLE_DUPLICATE_ERROR;
     }
-    if (append.isResendRequested() && connection.getClientLibrary() == ClientLibrary.LIBRDKAFKA) {
+    if (append.isResendRequested() && connection.getProfile().retriesNotLeaderWithoutLimit()) {
       error = SequenceTracker.UNCOUNTED_RETRY_ERROR;
-    }
-    if (error.exception() instanceof RetriableException && append.getProduce().isFromKafkaJs()) {
-      error =
-          Failures.isRetryable(failure)
-              ? Errors.BROKER_NOT_AVAILABLE
-              : Errors.INVALID_TOPIC_EXCEPTION;
     }
     BatchSequence sequence = append.getSequence();
     return sequence == null ? error : append.getTracker().recordFailure(sequence, error);

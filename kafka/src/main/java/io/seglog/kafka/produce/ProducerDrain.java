@@ -81,17 +81,17 @@ public final class ProducerDrain {
     return hasBacklog;
   }
 
-  public boolean mayHaveKafkaJsProducer() {
+  public boolean hasReconnectingProducer() {
     return connections.stream()
         .filter(connection -> connection.hasUsedApi(ApiKeys.PRODUCE))
-        .anyMatch(connection -> handler.getResponder(connection).mayBeKafkaJs());
+        .anyMatch(connection -> connection.getProfile().mayReconnectUntilRefused());
   }
 
   /**
    * Disconnects only the producers whose batches this broker forwards, and returns whether a batch
    * of theirs may still arrive or is not stored yet.
    */
-  public boolean disconnectForwardedProducers(boolean includesKafkaJs, boolean isRemovalStarted) {
+  public boolean disconnectForwardedProducers(boolean isPortClosed, boolean isRemovalStarted) {
     boolean hasBacklog = forwarder.hasDetachedBatches();
     for (KafkaConnection connection : List.copyOf(connections)) {
       if (!connection.hasUsedApi(ApiKeys.PRODUCE)) {
@@ -99,7 +99,9 @@ public final class ProducerDrain {
         continue;
       }
       ProduceResponder responder = handler.getResponder(connection);
-      if (responder.mayBeKafkaJs() ? includesKafkaJs : responder.hasUnacknowledgedRequests()) {
+      if (connection.getProfile().mayReconnectUntilRefused()
+          ? isPortClosed
+          : responder.hasUnacknowledgedRequests()) {
         connection.liftWriteQuota();
         responder.closeOutputBetweenRequests();
         responder.closeAfterReadTimeout(MAX_POLL_COUNT * POLL_INTERVAL_NANOS);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -30,16 +31,15 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The incomplete batches of one range in an {@link AppendForwarder}.
  *
- * <p>After a refusal, batches are sent in rounds. A round starts once none is in flight, and sends
- * the oldest that wait to one broker in arrival order, so that no batch overtakes a redirected one.
- * While a batch without a producer id awaits the seal of its segment, a round only reads the
- * segments.
+ * <p>Batches are sent as they arrive. After a refusal, they are sent in rounds until one of those
+ * has none. A round starts once none is in flight, and sends the oldest that wait to one broker in
+ * arrival order, so that no batch overtakes a redirected one. While a batch without a producer id
+ * awaits the seal of its segment, a round only reads the segments.
  */
 final class RetryQueue {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -58,6 +58,7 @@ final class RetryQueue {
 
   private static final long LIST_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long LIST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long OUTAGE_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int LISTED_SEGMENT_COUNT = 2;
 
   /** Limits the producer ids that this broker adds to a range. */
@@ -68,54 +69,60 @@ final class RetryQueue {
 
   private final AdapterContext context;
   private final AppendForwarder forwarder;
-  private final LocalAppender localAppender;
-  private final SequenceAssigner sequenceAssigner;
   private final RangeId rangeId;
+  private final ForwardTarget target;
   private final NavigableMap<Long, RetriedAppend> waitingAppendsByIndex = new TreeMap<>();
+
+  /** The slots of {@link SequenceAssigner} that incomplete batches occupy. */
+  private final BitSet usedSlots = new BitSet(0);
+
   private long appendCount;
   private int inFlightCount;
-  private int greatestEpoch = -1;
+  private long inFlightBytes;
 
-  /** The target of the next round, or null for this broker. */
-  private @Nullable Route route;
-
-  /** The newest retryable failure. Rounds start with the first. */
+  /** The newest retryable failure since batches were last sent in a round. */
   private @Nullable Failure lastRefusal;
 
-  /** Whether a refusal has named a newer route since the last round started. */
-  private boolean routeAdvanced;
-
-  /** The batches of the last round that are not committed, or a negative value without a round. */
-  private int uncommittedCount = -1;
+  /** Set while a round is in flight that follows a refusal. */
+  private boolean retrying;
 
   private boolean roundScheduled;
   private long nextListNanos;
+  private long nextOutageCheckNanos;
 
+  /** The first batches go to {@code route}, or if that is null to this broker. */
   RetryQueue(
-      AdapterContext context,
-      AppendForwarder forwarder,
-      LocalAppender localAppender,
-      SequenceAssigner sequenceAssigner,
-      RangeId rangeId) {
+      AdapterContext context, AppendForwarder forwarder, RangeId rangeId, @Nullable Route route) {
     this.context = context;
     this.forwarder = forwarder;
-    this.localAppender = localAppender;
-    this.sequenceAssigner = sequenceAssigner;
     this.rangeId = rangeId;
+    target =
+        new ForwardTarget(context.getMembership().getLocalMember().info().getBrokerId(), route);
     nextListNanos = context.getNanoTime();
+    nextOutageCheckNanos = nextListNanos;
   }
 
   void addBatch(BatchView batch, AppendGroup group, int tag) {
     var append = new RetriedAppend(batch, group, tag);
-    if (lastRefusal != null) {
+    Route route = target.findRemoteRoute();
+    if (retrying
+        || roundScheduled
+        || lastRefusal != null
+        || !waitingAppendsByIndex.isEmpty()
+        || isWindowFull(route)) {
       waitingAppendsByIndex.put(append.index, append);
     } else {
-      inFlightCount++;
-      append.appendLocally(batch);
+      append.startAttempt();
+      append.sendBatch(route, batch);
     }
   }
 
-  private void completeAttempt() {
+  private boolean isWindowFull(@Nullable Route route) {
+    return route != null
+        && (inFlightCount >= MAX_FORWARDED_BATCH_COUNT || inFlightBytes >= MAX_FORWARDED_BYTES);
+  }
+
+  private void completeStep() {
     if (--inFlightCount > 0 || roundScheduled) {
       return;
     }
@@ -124,21 +131,41 @@ final class RetryQueue {
       return;
     }
     roundScheduled = true;
-    if (routeAdvanced || uncommittedCount == 0) {
+    Failure refusal = lastRefusal;
+    if (refusal == null || target.hasAdvanced()) {
       context.getEventLoop().execute(this::startRound);
       return;
     }
+    requestOutageRoute(waitingAppendsByIndex.firstEntry().getValue().topic);
     // A report may add a batch inline.
-    for (RetriedAppend append : List.copyOf(waitingAppendsByIndex.values())) {
-      append.handleStall(requireNonNull(lastRefusal));
-    }
+    List.copyOf(waitingAppendsByIndex.values()).forEach(append -> append.handleStall(refusal));
     context.getEventLoop().schedule(RETRY_DELAY_NANOS, this::startRound);
   }
 
+  /** Without its shard, only a replica of the active segment can name the leader. */
+  private void requestOutageRoute(TopicSelector topic) {
+    if (context.getNanoTime() - nextOutageCheckNanos >= 0) {
+      nextOutageCheckNanos = context.getNanoTime() + OUTAGE_CHECK_INTERVAL_NANOS;
+      forwarder
+          .getRoutes()
+          .requestOutageRoute(
+              topic,
+              rangeId,
+              route -> {
+                // Batches that are sent as they arrive must all go to one broker.
+                if (retrying || lastRefusal != null) {
+                  target.recordOutageRoute(route);
+                }
+              });
+    }
+  }
+
   private void startRound() {
+    List.copyOf(waitingAppendsByIndex.values()).forEach(RetriedAppend::dropIfAbandoned);
     roundScheduled = false;
-    routeAdvanced = false;
-    uncommittedCount = -1;
+    target.startRound();
+    // The extra count keeps inline results from ending the round early.
+    inFlightCount++;
     OptionalLong uncommittedOffset =
         waitingAppendsByIndex.values().stream()
             .map(append -> append.uncommitted)
@@ -149,48 +176,24 @@ final class RetryQueue {
       readSeals(uncommittedOffset.getAsLong());
       return;
     }
-    int localId = context.getMembership().getLocalMember().info().getBrokerId();
-    Route target = route == null || route.getLeaderId() == localId ? null : route;
-    List<RetriedAppend> appends = removeRound(/* isForwarded= */ target != null);
-    if (target != null) {
-      assignSequences(appends);
-    }
-    uncommittedCount = appends.size();
-    // The extra count keeps inline results from ending the round early.
-    inFlightCount = appends.size() + 1;
-    appends.forEach(append -> append.sendBatch(target));
-    completeAttempt();
-  }
-
-  private List<RetriedAppend> removeRound(boolean isForwarded) {
+    boolean followsRefusal = lastRefusal != null;
+    lastRefusal = null;
+    // A batch that a result adds inline must follow the whole round.
+    retrying = true;
+    Route route = target.findRemoteRoute();
     List<RetriedAppend> appends = new ArrayList<>();
-    long sizeBytes = 0;
-    while (!waitingAppendsByIndex.isEmpty()
-        && (!isForwarded
-            || (appends.size() < MAX_FORWARDED_BATCH_COUNT && sizeBytes < MAX_FORWARDED_BYTES))) {
-      RetriedAppend append = waitingAppendsByIndex.pollFirstEntry().getValue();
-      appends.add(append);
-      sizeBytes += append.bytes.readableBytes();
+    while (!waitingAppendsByIndex.isEmpty() && !isWindowFull(route)) {
+      appends.add(waitingAppendsByIndex.pollFirstEntry().getValue());
+      appends.getLast().startAttempt();
     }
-    return appends;
-  }
-
-  private void assignSequences(List<RetriedAppend> appends) {
-    if (appends.stream().noneMatch(RetriedAppend::needsAssignment)) {
-      return;
-    }
-    var usedSlots = new BitSet();
-    Stream.concat(appends.stream(), waitingAppendsByIndex.values().stream())
-        .map(append -> append.assignment)
-        .filter(Objects::nonNull)
-        .forEach(assignment -> usedSlots.set(assignment.slot()));
-    appends.forEach(append -> append.assignSequence(usedSlots));
+    appends.forEach(append -> append.sendBatch(route, /* original= */ null));
+    retrying = followsRefusal;
+    completeStep();
   }
 
   private void readSeals(long fromOffset) {
-    inFlightCount = 1;
     if (context.getNanoTime() - nextListNanos < 0) {
-      completeAttempt();
+      completeStep();
       return;
     }
     nextListNanos = context.getNanoTime() + LIST_INTERVAL_NANOS;
@@ -210,27 +213,13 @@ final class RetryQueue {
               for (RetriedAppend append : List.copyOf(waitingAppendsByIndex.values())) {
                 append.resolveOutcome(result.map(OperationResult::getSegmentPage));
               }
-              completeAttempt();
+              completeStep();
             });
-  }
-
-  private void recordCommit() {
-    if (uncommittedCount > 0) {
-      uncommittedCount--;
-    }
   }
 
   private void recordRefusal(Failure failure, boolean isLocal) {
     lastRefusal = failure;
-    Route hint = failure.hasRoute() ? failure.getRoute() : null;
-    if (hint != null && hint.getEpoch() > greatestEpoch) {
-      greatestEpoch = hint.getEpoch();
-      route = hint;
-      routeAdvanced = true;
-    } else if (!routeAdvanced) {
-      // Without a newer route, this broker learns the leader from the shard or recovers the range.
-      route = isLocal ? hint : null;
-    }
+    target.recordRefusal(failure, isLocal);
   }
 
   private final class RetriedAppend implements KafkaAppendListener {
@@ -238,7 +227,8 @@ final class RetryQueue {
     private final ByteBuf bytes;
     private final int tag;
     private final boolean isIdempotent;
-    private final boolean isFromKafkaJs;
+    private final boolean usesGateway;
+    private final TopicSelector topic;
     private final int recordCount;
     private final AppendOptions initialOptions;
     private final @Nullable DuplicateCheck duplicateCheck;
@@ -262,9 +252,7 @@ final class RetryQueue {
     /** Whether an attempt with {@link #assignment} had an unknown outcome. */
     private boolean possiblyStored;
 
-    /**
-     * Whether the last assignment was refused, perhaps because the leader admits no new producer.
-     */
+    /** Whether the last assignment was refused, because the leader admits no new producer. */
     private boolean assignmentRefused;
 
     RetriedAppend(BatchView batch, AppendGroup group, int tag) {
@@ -274,14 +262,11 @@ final class RetryQueue {
       batch.copyBytesTo(bytes);
       isIdempotent = batch.getProducerId() != BatchView.NO_PRODUCER_ID;
       recordCount = batch.getRecordCount();
-      isFromKafkaJs = group.isFromKafkaJs();
+      usesGateway = group.usesGateway();
+      topic = group.getTopic(tag);
       initialOptions = group.createOptions(tag);
       duplicateCheck = group.getDuplicateCheck(tag);
       timeoutNanos = group.getRetryTimeoutNanos();
-    }
-
-    void appendLocally(BatchView batch) {
-      localAppender.appendBatch(rangeId, batch, createOptions(), duplicateCheck, this, tag);
     }
 
     @Override
@@ -308,7 +293,7 @@ final class RetryQueue {
 
     @Override
     public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-      recordCommit();
+      recordRoute(range.getRoute());
       if (group == null) {
         forwarder.releaseBytes(bytes.capacity());
       } else {
@@ -342,7 +327,7 @@ final class RetryQueue {
       }
       switch (batch.findOutcome(result.getValue())) {
         case STORED -> {
-          waitingAppendsByIndex.remove(index);
+          leaveQueue();
           reportCommit(
               ForwardedAppend.newBuilder()
                   .setBaseOffset(batch.baseOffset())
@@ -351,38 +336,52 @@ final class RetryQueue {
         }
         case NOT_STORED -> uncommitted = null;
         case UNKNOWN -> {
-          waitingAppendsByIndex.remove(index);
+          leaveQueue();
           reportFailure(NOT_COMMITTED);
         }
         case PENDING -> {}
       }
     }
 
-    boolean needsAssignment() {
-      return !isIdempotent && assignment == null && (group == null || !group.expectsResponse());
+    void startAttempt() {
+      inFlightCount++;
+      inFlightBytes += bytes.capacity();
     }
 
-    void assignSequence(BitSet usedSlots) {
-      if (needsAssignment() && !assignmentRefused) {
-        assignment = sequenceAssigner.assignSequence(usedSlots.nextClearBit(0), recordCount);
+    /**
+     * {@code route} is null for this broker, which may modify {@code original} instead of a copy.
+     */
+    void sendBatch(@Nullable Route route, @Nullable BatchView original) {
+      if (route == null) {
+        BatchView batch = original;
+        if (batch == null) {
+          batch = new BatchView();
+          batch.wrapBuffer(assignment == null ? bytes.copy() : assignment.createBatch(bytes), 0);
+        }
+        forwarder
+            .getLocalAppender()
+            .appendBatch(rangeId, batch, createOptions(), duplicateCheck, this, tag);
+        return;
+      }
+      if (!hasSequence() && !assignmentRefused) {
+        assignment =
+            forwarder.getSequenceAssigner().assignSequence(usedSlots.nextClearBit(0), recordCount);
         usedSlots.set(assignment.slot());
       }
       assignmentRefused = false;
+      forwarder.forwardBatch(
+          route.getLeaderId(),
+          rangeId,
+          assignment == null ? bytes : assignment.createBatch(bytes),
+          createRequest(),
+          result -> handleResponse(route, result));
     }
 
-    /** {@code target} is null for this broker. */
-    void sendBatch(@Nullable Route target) {
-      if (target == null) {
-        var batch = new BatchView();
-        batch.wrapBuffer(assignment == null ? bytes.copy() : assignment.createBatch(bytes), 0);
-        appendLocally(batch);
-      } else {
-        forwarder.forwardBatch(
-            target.getLeaderId(),
-            rangeId,
-            assignment == null ? bytes : assignment.createBatch(bytes),
-            createRequest(),
-            this::handleResponse);
+    /** The client sends the batch again elsewhere, and this copy could follow its later records. */
+    void dropIfAbandoned() {
+      if (group != null && group.isAbandoned()) {
+        leaveQueue();
+        reportFailure(PendingProduce.CONNECTION_CLOSING);
       }
     }
 
@@ -402,7 +401,7 @@ final class RetryQueue {
         group = null;
         current.onAppendFailed(tag, cause);
       } else if (expired || !mayAwaitRetry(cause)) {
-        waitingAppendsByIndex.remove(index);
+        leaveQueue();
         reportFailure(uncommitted == null ? cause : NOT_COMMITTED);
       }
     }
@@ -438,7 +437,7 @@ final class RetryQueue {
           || (cause.getCode() == ErrorCode.OVERLOADED && !requireNonNull(group).expectsResponse());
     }
 
-    private void handleResponse(Result<ForwardedAppend> result) {
+    private void handleResponse(Route route, Result<ForwardedAppend> result) {
       if (result.isFailure()) {
         handleFailure(result.getFailure(), /* isLocal= */ false);
         return;
@@ -456,7 +455,7 @@ final class RetryQueue {
         case POSSIBLE_ORIGINAL_OFFSET ->
             onPossibleDuplicate(tag, response.getPossibleOriginalOffset());
         case OUTCOME_NOT_SET -> {
-          recordCommit();
+          recordRoute(route);
           reportCommit(response);
           completeAttempt();
         }
@@ -464,7 +463,7 @@ final class RetryQueue {
     }
 
     private void handleResendRequest() {
-      if (isFromKafkaJs || group == null) {
+      if (duplicateCheck instanceof SequenceReuse || group == null) {
         awaitPredecessor();
         return;
       }
@@ -508,14 +507,13 @@ final class RetryQueue {
       if (assignment != null) {
         possiblyStored |= Failures.isOutcomeUnknown(failure);
         if (!possiblyStored) {
-          assignment = null;
-          assignmentRefused = failure.getCode() == ErrorCode.OVERLOADED;
+          releaseAssignment();
+          assignmentRefused = failure.getRefusesNewProducer();
         }
       }
-      // KafkaJS would itself repeat a batch whose outcome is unknown.
       boolean mayRetry =
           Failures.isRetryable(failure)
-              ? hasSequence() || isFromKafkaJs || !Failures.isOutcomeUnknown(failure)
+              ? hasSequence() || !Failures.isOutcomeUnknown(failure)
               : isSequenceGap(failure) && followsWaitingBatch();
       if (mayRetry) {
         waitingAppendsByIndex.put(index, this);
@@ -525,6 +523,32 @@ final class RetryQueue {
         reportFailure(failure);
       }
       completeAttempt();
+    }
+
+    private void completeAttempt() {
+      inFlightBytes -= bytes.capacity();
+      if (!waitingAppendsByIndex.containsKey(index)) {
+        releaseAssignment();
+      }
+      completeStep();
+    }
+
+    private void leaveQueue() {
+      waitingAppendsByIndex.remove(index);
+      releaseAssignment();
+    }
+
+    private void releaseAssignment() {
+      if (assignment != null) {
+        usedSlots.clear(assignment.slot());
+        assignment = null;
+      }
+    }
+
+    private void recordRoute(Route route) {
+      if (usesGateway) {
+        forwarder.getRoutes().recordRoute(rangeId, route);
+      }
     }
 
     private boolean followsWaitingBatch() {

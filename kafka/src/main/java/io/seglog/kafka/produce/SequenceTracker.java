@@ -1,6 +1,6 @@
 package io.seglog.kafka.produce;
 
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.producer.ProducerTable;
 import org.apache.kafka.common.protocol.Errors;
@@ -27,7 +27,7 @@ final class SequenceTracker {
    */
   static final Errors UNCOUNTED_RETRY_ERROR = Errors.NOT_LEADER_OR_FOLLOWER;
 
-  private final ClientLibrary library;
+  private final ClientProfile profile;
 
   private @Nullable BatchSequence newestReceived;
 
@@ -52,8 +52,8 @@ final class SequenceTracker {
   private long refusedProducerId;
   private long refusedNewestOffset;
 
-  SequenceTracker(ClientLibrary library) {
-    this.library = library;
+  SequenceTracker(ClientProfile profile) {
+    this.profile = profile;
   }
 
   BatchOrder recordSubmission(BatchSequence batch) {
@@ -65,9 +65,7 @@ final class SequenceTracker {
       awaitedResend = null;
     }
     boolean oldest = batch.baseSequence() == 0 || batch.isSuccessorOf(lastAcknowledged);
-    if (library == ClientLibrary.JAVA) {
-      // It sends new batches to a new leader while older ones are in flight to the previous one,
-      // but it resends a batch only once that is its oldest.
+    if (profile.resendsOnlyOldestBatch()) {
       oldest |= resent;
     } else {
       // These clients drain a partition after an error or a leader change, and resend in order.
@@ -75,7 +73,7 @@ final class SequenceTracker {
     }
     // One thread of librdkafka can send a new batch while another still requeues its predecessor.
     boolean inOrder =
-        oldest || resent || batch.isSuccessorOf(lastInOrder) || !library.handlesAllRetries();
+        oldest || resent || batch.isSuccessorOf(lastInOrder) || !profile.handlesAllRetries();
     lastInOrder = inOrder ? batch : null;
     if (oldest) {
       return BatchOrder.OLDEST;
@@ -119,7 +117,7 @@ final class SequenceTracker {
     boolean retriable = sequenceError && followsFailure(batch);
     if (sequenceError
         && !retriable
-        && library == ClientLibrary.LIBRDKAFKA
+        && profile.failsOnSequenceError()
         && !batch.equals(awaitedResend)) {
       // One thread of librdkafka can send a batch to a new leader while another is still requeueing
       // its predecessor. A sequence error would then be fatal, and the resend is in order.
@@ -156,7 +154,6 @@ final class SequenceTracker {
         lastAcknowledged != null && lastAcknowledged.producerId() == producerId
             ? acknowledgedEndOffset
             : 0;
-    // With socket.max.fails other than 1, librdkafka keeps a connection and ignores late responses.
-    return new CompletedOffsets(endOffset, library == ClientLibrary.JAVA ? endOffset : 0);
+    return new CompletedOffsets(endOffset, profile.disconnectsOnTimeout() ? endOffset : 0);
   }
 }

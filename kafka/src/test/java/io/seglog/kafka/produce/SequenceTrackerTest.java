@@ -5,22 +5,25 @@ import static io.seglog.replication.BatchOrder.OLDEST;
 import static io.seglog.replication.BatchOrder.WITHIN_WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.kafka.connection.ClientLibrary;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.replication.BatchOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SequenceTrackerTest {
   private static final long PRODUCER_ID = 7;
   private static final Errors OUT_OF_ORDER = Errors.OUT_OF_ORDER_SEQUENCE_NUMBER;
 
-  private final SequenceTracker tracker = new SequenceTracker(ClientLibrary.JAVA);
+  private final SequenceTracker tracker = new SequenceTracker(createProfile("apache-kafka-java"));
 
   @Test
   void reportsSequenceErrorOnlyIfPredecessorIsNotRetried() {
@@ -52,9 +55,9 @@ class SequenceTrackerTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"LIBRDKAFKA", "OTHER"})
-  void letsOnlyOldestResendStartProducerState(ClientLibrary library) {
-    var otherTracker = new SequenceTracker(library);
+  @ValueSource(strings = {"librdkafka", "kgo", ""})
+  void letsOnlyOldestResendStartProducerState(String softwareName) {
+    var otherTracker = new SequenceTracker(createProfile(softwareName));
     for (int sequence : List.of(4, 6)) {
       otherTracker.recordResendRequest(createBatch(sequence));
       otherTracker.recordFailure(createBatch(sequence), Errors.NOT_ENOUGH_REPLICAS);
@@ -65,7 +68,7 @@ class SequenceTrackerTest {
 
   @Test
   void reportsSequenceErrorToLibrdkafkaOnlyForItsResend() {
-    var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);
+    var librdkafka = new SequenceTracker(createProfile("librdkafka"));
     assertThat(
             Stream.of(4, 4)
                 .map(sequence -> librdkafka.recordFailure(createBatch(sequence), OUT_OF_ORDER)))
@@ -75,7 +78,7 @@ class SequenceTrackerTest {
   /** With {@code retries=1}, a second counted error would fail the batch and move the gap on. */
   @Test
   void reportsGapToLibrdkafkaAfterOneCountedRetry() {
-    var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);
+    var librdkafka = new SequenceTracker(createProfile("librdkafka"));
     librdkafka.recordFailure(createBatch(2), Errors.NOT_ENOUGH_REPLICAS);
     assertThat(
             Stream.of(4, 4, 4)
@@ -85,7 +88,7 @@ class SequenceTrackerTest {
 
   @Test
   void doesNotAssumeThatLibrdkafkaHasReadAcknowledgement() {
-    var librdkafka = new SequenceTracker(ClientLibrary.LIBRDKAFKA);
+    var librdkafka = new SequenceTracker(createProfile("librdkafka"));
     librdkafka.recordAcknowledgement(createBatch(4), 30);
     assertThat(librdkafka.getCompletedOffsets(PRODUCER_ID)).isEqualTo(new CompletedOffsets(32, 0));
   }
@@ -116,5 +119,11 @@ class SequenceTrackerTest {
 
   private static BatchSequence createBatch(int baseSequence) {
     return new BatchSequence(PRODUCER_ID, (short) 0, baseSequence, 2);
+  }
+
+  private static ClientProfile createProfile(String softwareName) {
+    return ClientProfile.fromHandshake(
+        new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "", 0),
+        new ApiVersionsRequestData().setClientSoftwareName(softwareName));
   }
 }

@@ -215,9 +215,12 @@ final class AppendAdmission {
               : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes"
                   .formatted(producerUsage.getProducerCount());
       return Failures.createOverloaded(
-          "a new producer is refused until another has been idle for %d s: %s"
-              .formatted(Range.MIN_PRODUCER_RETENTION_SECONDS, limit),
-          CAPACITY_RETRY_DELAY_MILLIS);
+              "a new producer is refused until another has been idle for %d s: %s"
+                  .formatted(Range.MIN_PRODUCER_RETENTION_SECONDS, limit),
+              CAPACITY_RETRY_DELAY_MILLIS)
+          .toBuilder()
+          .setRefusesNewProducer(true)
+          .build();
     }
     return null;
   }

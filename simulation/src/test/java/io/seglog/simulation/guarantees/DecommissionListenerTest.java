@@ -31,7 +31,7 @@ class DecommissionListenerTest {
     var topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
     MemoryRecords batch =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]));
-    var producer = topic.connectTo(target, "unnamed");
+    var producer = topic.connectTo(target, "");
     producer.callApi(topic.createRequest(-1, batch), 7);
     fixture.cluster.getOperator().startAction(target, ManageBrokerRequest.Action.DECOMMISSION);
     fixture.runSeconds(10);
@@ -39,11 +39,10 @@ class DecommissionListenerTest {
 
     var metadata =
         (MetadataResponseData)
-            topic.connectTo(topic.findLeader(), "unnamed").callApi(new MetadataRequestData(), 8);
+            topic.connectTo(topic.findLeader(), "").callApi(new MetadataRequestData(), 8);
 
     if (metadata.brokers().find(target.getId()) != null) {
-      assertAll(() ->
-          assertThatCode(() -> topic.connectTo(target, "unnamed")).doesNotThrowAnyException());
+      assertAll(() -> assertThatCode(() -> topic.connectTo(target, "")).doesNotThrowAnyException());
     }
     producer.sendRequest(topic.createRequest(-1, batch), 7);
     assertThat(KafkaTopicProbe.awaitResult(producer).errorCode()).isZero();

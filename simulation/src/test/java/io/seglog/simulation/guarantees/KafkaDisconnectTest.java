@@ -13,6 +13,7 @@ import io.seglog.server.Broker;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.common.compress.Compression;
@@ -22,9 +23,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a broker does with the Produce requests that cross the end of its output. */
 class KafkaDisconnectTest {
@@ -33,7 +32,7 @@ class KafkaDisconnectTest {
   private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
   private final SimulatedBroker forwarder = findIdleBroker();
-  private final SimulatedKafkaClient connection = topic.connectTo(forwarder, "unnamed");
+  private final SimulatedKafkaClient connection = topic.connectTo(forwarder, "");
   private final AtomicBoolean drained = new AtomicBoolean();
 
   @BeforeEach
@@ -54,28 +53,28 @@ class KafkaDisconnectTest {
     sendValue(connection, answeredCount, "unanswered");
     fixture.runSeconds(1);
 
-    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "unnamed");
+    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "");
     assertThat(produceValue(next, answeredCount, "concurrent")).isEqualTo(Errors.NONE);
     assertThat(produceValue(next, answeredCount + 1, "unanswered")).isEqualTo(Errors.NONE);
     fixture.runSeconds(1);
     assertThat(topic.storedValues).hasSize(answeredCount + 2).endsWith("concurrent", "unanswered");
   }
 
+  /** Each of these clients repeats the whole request at its next gateway. */
   @ParameterizedTest
-  @CsvSource({"kafkajs, 1", "kafka-python-producer-1, 0", "aiokafka-producer-1, 0"})
-  void storesOtherBatchAfterEndOfOutputOnlyIfClientMayNotResend(String clientId, int storedCount) {
+  @ValueSource(strings = {"kafkajs", "kafka-python-producer-1", "application"})
+  void storesNoBatchWithoutProducerIdAfterEndOfOutput(String clientId) {
     connection.setClientId(clientId);
     startDrain();
     MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, createRecord("unanswered"));
     connection.sendRequest(topic.createRequest(-1, batch), KAFKAJS_VERSION);
     fixture.runSeconds(1);
-    assertThat(topic.storedValues).hasSize(storedCount);
+    assertThat(topic.storedValues).isEmpty();
   }
 
   /** kafka-python discards a response that it reads together with the end of the stream. */
   @Test
   void keepsOutputOpenAfterLastAcknowledgementToKafkaPython() {
-    connection.setClientId("kafka-python-producer-1");
     assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
     startDrain();
     sendValue(connection, 1, "second");
@@ -110,11 +109,11 @@ class KafkaDisconnectTest {
       broker.getMachine().getDisk().setLatency(Duration.ofMillis(50), Duration.ofMillis(60));
     }
     fixture.cluster.getOperator().startAction(forwarder, Action.DECOMMISSION);
-    int answeredCount = 0;
-    do {
+    int answeredCount = 1;
+    while (produceValue(connection, answeredCount, "next") == Errors.NONE) {
       assertThat(++answeredCount).isLessThan(1000);
-      sendValue(connection, answeredCount, "next");
-    } while (connection.awaitResponse().isPresent());
+    }
+    assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
     assertThat(forwarder.findInstance()).as("the broker outlives the connection").isPresent();
     fixture.waitUntil(() -> !fixture.cluster.getBrokers().contains(forwarder));
     fixture.runSeconds(1);
@@ -126,7 +125,7 @@ class KafkaDisconnectTest {
   void refusesConnectionsOnlyOnceDecommissionCannotBeCancelled() {
     assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
     manageForwarder(Action.DECOMMISSION);
-    assertThatThrownBy(() -> topic.connectTo(forwarder, "unnamed"))
+    assertThatThrownBy(() -> topic.connectTo(forwarder, ""))
         .isInstanceOf(NoSuchElementException.class);
     Result<ManageBrokerResponse> activation =
         fixture.simulator.awaitResult(
@@ -146,8 +145,7 @@ class KafkaDisconnectTest {
     manageForwarder(Action.ACTIVATE);
     fixture.runSeconds(1);
     assertThat(produceValue(connection, 1, "second")).isEqualTo(Errors.NONE);
-    assertThat(produceValue(topic.connectTo(forwarder, "unnamed"), 2, "third"))
-        .isEqualTo(Errors.NONE);
+    assertThat(produceValue(topic.connectTo(forwarder, ""), 2, "third")).isEqualTo(Errors.NONE);
   }
 
   /** KafkaJS reconnects to the same broker until that refuses a connection. */
@@ -162,7 +160,7 @@ class KafkaDisconnectTest {
       fixture.simulator.runFor(Duration.ofMillis(20));
       SimulatedKafkaClient previous = current;
       try {
-        current = topic.connectTo(forwarder, "unnamed");
+        current = topic.connectTo(forwarder, "");
       } catch (NoSuchElementException e) {
         break;
       } finally {
@@ -176,21 +174,22 @@ class KafkaDisconnectTest {
 
   /** Idempotent KafkaJS sends the next of its concurrent sends once it has a response. */
   @Test
-  void answersSendsThatWaitInKafkaJsBeforeEndOfOutput() {
-    for (int sequence = 0; sequence < 10; sequence++) {
-      connection.sendRequest(
-          topic.createRequest(
-              -1, KafkaTopicProbe.createKafkaJsBatch(1, sequence, createRecord("queued"))),
-          KAFKAJS_VERSION);
-      if (sequence == 1) {
-        drainConnections();
-      }
-      assertThat(connection.awaitResponse()).as("sequence=%d", sequence).isPresent();
+  void storesSendsThatWaitInKafkaJsOnceAtNextGateway() {
+    assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
+    startDrain();
+    List<String> queuedValues = List.of("a", "b", "c");
+    for (String value : queuedValues) {
+      assertThat(produceValue(connection, 1, value)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
     assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
+
+    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "");
+    for (int index = 0; index < queuedValues.size(); index++) {
+      assertThat(produceValue(next, 1 + index, queuedValues.get(index))).isEqualTo(Errors.NONE);
+    }
     fixture.waitUntil(drained::get);
     fixture.runSeconds(1);
-    assertThat(topic.storedValues).hasSize(10);
+    assertThat(topic.storedValues).containsExactly("first", "a", "b", "c");
   }
 
   /** Every status request to a decommissioned broker advances the disconnect. */
@@ -216,39 +215,27 @@ class KafkaDisconnectTest {
     assertThat(topic.storedValues).containsExactly("first", "crossing");
   }
 
-  /** The retry omits the batch, and the next send takes its sequence. */
+  /** The retry partitions records without a key anew, so that no leader would recognize them. */
   @Test
-  void storesIdempotentKafkaJsSendToSeveralPartitionsAfterEndOfOutput() {
+  void storesNoSendToSeveralPartitionsAfterEndOfOutput() {
     fixture.createTopic("other");
     var otherTopic = new KafkaTopicProbe(fixture, "other");
     otherTopic.startReading();
     var request =
-        topic.createRequest(-1, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("omitted")));
+        topic.createRequest(-1, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("first")));
     otherTopic.addBatch(request, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("other")));
     startDrain();
     connection.sendRequest(request, KAFKAJS_VERSION);
     fixture.runSeconds(1);
 
-    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "unnamed");
+    SimulatedKafkaClient next = topic.connectTo(topic.findLeader(), "");
     next.sendRequest(
-        topic.createRequest(-1, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("next"))),
+        topic.createRequest(-1, KafkaTopicProbe.createKafkaJsBatch(1, 0, createRecord("other"))),
         KAFKAJS_VERSION);
     assertThat(KafkaTopicProbe.awaitResult(next).errorCode()).isEqualTo(Errors.NONE.code());
     fixture.runSeconds(1);
-    assertThat(topic.storedValues).containsExactly("omitted", "next");
-    assertThat(otherTopic.storedValues).containsExactly("other");
-  }
-
-  /** KafkaJS omits it from the retry if its new leader has answered another part of the send. */
-  @Test
-  @ExpectedToFail(
-      value = "the batch can get no response, and storing it would let KafkaJS reuse its sequence",
-      withExceptions = AssertionError.class)
-  void storesIdempotentBatchThatKafkaJsOmitsFromRetry() {
-    startDrain();
-    sendValue(connection, 0, "omitted");
-    fixture.runSeconds(1);
-    assertThat(topic.storedValues).containsExactly("omitted");
+    assertThat(topic.storedValues).containsExactly("other");
+    assertThat(otherTopic.storedValues).isEmpty();
   }
 
   private void manageForwarder(Action action) {
@@ -261,7 +248,7 @@ class KafkaDisconnectTest {
     // The first record creates the segment, and thereby its followers.
     MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, createRecord("initial"));
     topic
-        .connectTo(topic.findLeader(), "unnamed")
+        .connectTo(topic.findLeader(), "")
         .callApi(topic.createRequest(-1, batch), KAFKAJS_VERSION);
     var voterIds = fixture.getShard(0).getVoterIdsList();
     Route route = topic.lookUpRoute();

@@ -33,7 +33,8 @@ class KafkaForwardingTest {
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
   private final List<String> sentValues = new ArrayList<>();
   private final SimulatedBroker leader = topic.findLeader();
-  private SimulatedKafkaClient connection = topic.connectTo(leader, "unnamed");
+  private SimulatedKafkaClient connection = topic.connectTo(leader, "");
+  private int version = KAFKAJS_VERSION;
 
   @BeforeEach
   void startReading() {
@@ -64,6 +65,8 @@ class KafkaForwardingTest {
   /** aiokafka consumes the sequence numbers of the batches that it expires. */
   @Test
   void continuesAfterSkippedSequencesOnceBatchIsResent() {
+    // With the version of KafkaJS, the broker waits for the missing batch instead.
+    version = KAFKAJS_VERSION + 1;
     assertThat(produceSequence(0)).isEqualTo(Errors.NONE);
     assertThat(produceSequence(3)).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
     assertThat(produceSequence(1)).isEqualTo(Errors.NONE);
@@ -77,6 +80,7 @@ class KafkaForwardingTest {
 
   @Test
   void keepsConnectionAndOrderOfBusyProducerWithoutAcknowledgementsAtMove() {
+    connection = topic.connectTo(leader, "librdkafka");
     for (int index = 0; index < 3000; index++) {
       if (index == 100) {
         fixture.cluster.getOperator().startAction(leader, ManageBrokerRequest.Action.DRAIN);
@@ -113,7 +117,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     if (isForwarded) {
-      connection = topic.connectTo(findUnusedBroker(), "unnamed");
+      connection = topic.connectTo(findUnusedBroker(), "");
       sendValue(0, false);
     }
     // The stall ends the broker's output, at which this client would stop sending.
@@ -139,7 +143,7 @@ class KafkaForwardingTest {
   void endsConnectionIfForwardedBatchWithoutAcknowledgementsGetsNoResponse() {
     sendValue(0, false);
     fixture.runSeconds(1);
-    connection = topic.connectTo(findUnusedBroker(), "unnamed");
+    connection = topic.connectTo(findUnusedBroker(), "");
     sendValue(-1, false);
     KafkaTopicProbe.awaitResult(connection);
     ClusterFixture.setPaused(List.of(leader), true);
@@ -167,7 +171,7 @@ class KafkaForwardingTest {
       fixture.cluster.getOperator().startAction(receiver, ManageBrokerRequest.Action.DRAIN);
       fixture.runSeconds(5);
     }
-    connection = topic.connectTo(receiver, "unnamed");
+    connection = topic.connectTo(receiver, "");
     // At the end of the stream, this client would discard the batches that it has not sent yet.
     connection.pauseReading();
     sendSlowBacklog();
@@ -181,7 +185,7 @@ class KafkaForwardingTest {
   void storesBacklogWithoutAcknowledgementsIfOtherBrokersStopFirst() {
     sendValue(0, false);
     fixture.runSeconds(1);
-    connection = topic.connectTo(leader, "unnamed");
+    connection = topic.connectTo(leader, "");
     connection.pauseReading();
     sendSlowBacklog();
     sendBacklog(2000);
@@ -221,7 +225,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     SimulatedBroker forwarder = findUnusedBroker();
-    connection = topic.connectTo(forwarder, "unnamed");
+    connection = topic.connectTo(forwarder, "");
     sendSlowBacklog();
     fixture.decommissionBroker(forwarder);
     requireAllStoredInOrder();
@@ -233,7 +237,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     SimulatedBroker forwarder = findUnusedBroker();
-    connection = topic.connectTo(forwarder, "unnamed");
+    connection = topic.connectTo(forwarder, "");
     connection.pauseReading();
     sendSlowBacklog();
     fixture.cluster.getOperator().startAction(forwarder, ManageBrokerRequest.Action.DECOMMISSION);
@@ -252,7 +256,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     SimulatedBroker forwarder = findUnusedBroker();
-    connection = topic.connectTo(forwarder, "unnamed");
+    connection = topic.connectTo(forwarder, "");
     connection.pauseReading();
     sendValuesForSeconds(1);
     fixture.decommissionBroker(forwarder);
@@ -267,7 +271,7 @@ class KafkaForwardingTest {
   void keepsOrderOfProducerWithoutAcknowledgementsThatFollowsMove(boolean isStop) {
     sendValue(0, false);
     fixture.runSeconds(1);
-    connection = topic.connectTo(leader, "unnamed");
+    connection = topic.connectTo(leader, "");
     connection.pauseReading();
     sendSlowBacklog();
     if (isStop) {
@@ -278,7 +282,7 @@ class KafkaForwardingTest {
     while (topic.findLeader().equals(leader)) {
       fixture.simulator.runFor(Duration.ofMillis(100));
     }
-    connection = topic.connectTo(topic.findLeader(), "unnamed");
+    connection = topic.connectTo(topic.findLeader(), "");
     assertThat(topic.storedValues.size()).isLessThan(1500);
     sendBacklog(200);
     requireAllStoredInOrder();
@@ -288,7 +292,7 @@ class KafkaForwardingTest {
   void delaysOtherProducerWithSameHostAndClientIdOnlyOnce() {
     sendValue(0, false);
     fixture.runSeconds(1);
-    var connections = List.of(connection, topic.connectTo(findUnusedBroker(), "unnamed"));
+    var connections = List.of(connection, topic.connectTo(findUnusedBroker(), ""));
     for (int index = 0; index < 300; index++) {
       connection = connections.get(index % 2);
       sendValue(0, false);
@@ -306,7 +310,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     SimulatedBroker forwarder = findUnusedBroker();
-    connection = topic.connectTo(forwarder, "unnamed");
+    connection = topic.connectTo(forwarder, "");
     connection.pauseReading();
     sendSlowBacklog();
     fixture.runSeconds(1);
@@ -329,7 +333,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     SimulatedKafkaClient leaderConnection = connection;
-    connection = topic.connectTo(findUnusedBroker(), "unnamed");
+    connection = topic.connectTo(findUnusedBroker(), "");
     sendBacklog(500);
     connection = leaderConnection;
     sendValue(0, false);
@@ -343,7 +347,7 @@ class KafkaForwardingTest {
   void storesForwardedBatchWithoutAcknowledgementsIfLeaderNeverResponds() {
     sendValue(0, false);
     fixture.runSeconds(1);
-    connection = topic.connectTo(findUnusedBroker(), "unnamed");
+    connection = topic.connectTo(findUnusedBroker(), "");
     sendValue(0, false);
     requireAllStoredInOrder();
 
@@ -352,7 +356,7 @@ class KafkaForwardingTest {
     fixture.runSeconds(1);
     leader.getMachine().killProcess();
     fixture.runSeconds(40);
-    connection = topic.connectTo(topic.findLeader(), "unnamed");
+    connection = topic.connectTo(topic.findLeader(), "");
     sendValue(0, false);
     fixture.waitUntil(() -> topic.storedValues.contains(sentValues.getLast()));
 
@@ -429,7 +433,7 @@ class KafkaForwardingTest {
         isIdempotent
             ? MemoryRecords.withIdempotentRecords(Compression.NONE, 1, (short) 0, sequence, record)
             : MemoryRecords.withRecords(Compression.NONE, record);
-    connection.sendRequest(topic.createRequest(acks, batch), KAFKAJS_VERSION);
+    connection.sendRequest(topic.createRequest(acks, batch), version);
   }
 
   private void requireAllStoredInOrder() {

@@ -2,7 +2,6 @@ package io.seglog.simulation.guarantees;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.protocol.TopicNames;
@@ -28,10 +27,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** KafkaJS can omit records from the retry of a send, so it must get no retriable error. */
+/** A broker retries the batches of KafkaJS, and then gives it an error that it retries. */
 class KafkaJsProducerTest {
   private static final int KAFKAJS_VERSION = 7;
   private static final int SHARD_COUNT = 4;
@@ -40,14 +37,14 @@ class KafkaJsProducerTest {
   private final ClusterFixture fixture = createFixture();
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
   private final SimulatedBroker leader = topic.findLeader();
-  private SimulatedKafkaClient connection = topic.connectTo(leader, "unnamed");
+  private SimulatedKafkaClient connection = topic.connectTo(leader, "");
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void continuesInRecreatedTopicAtEachBroker(boolean isIdempotent) {
     int sequence = 0;
     for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
-      connection = topic.connectTo(broker, "unnamed");
+      connection = topic.connectTo(broker, "");
       assertThat(produceBatch(isIdempotent, sequence++)).isEqualTo(Errors.NONE);
       recreateTopic();
       assertThat(produceBatch(isIdempotent, sequence++)).isEqualTo(Errors.NONE);
@@ -77,7 +74,7 @@ class KafkaJsProducerTest {
             .filter(broker -> broker.getId() != shardLeaderId)
             .findFirst()
             .orElseThrow();
-    connection = topic.connectTo(forwarder, "unnamed");
+    connection = topic.connectTo(forwarder, "");
     assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
     fixture.blockLink(forwarder, leader);
     sendBatch(false, 1);
@@ -87,7 +84,7 @@ class KafkaJsProducerTest {
         MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), false).build().data();
     // Each loop of the broker has its own cache.
     for (int index = 0; index < 4; index++) {
-      topic.connectTo(forwarder, "unnamed").callApi(lookup, 6);
+      topic.connectTo(forwarder, "").callApi(lookup, 6);
     }
     fixture.cluster.getBrokers().stream()
         .filter(broker -> !broker.equals(forwarder))
@@ -114,31 +111,28 @@ class KafkaJsProducerTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void awaitsRecreationOfDeletedTopic(boolean isIdempotent) {
+  void storesRetryInRecreatedTopic(boolean isIdempotent) {
     assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
     for (int sequence = 1; sequence <= 3; sequence++) {
       deleteTopic();
-      sendBatch(isIdempotent, sequence);
-      fixture.runSeconds(5);
+      assertThat(produceBatch(isIdempotent, sequence)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
       fixture.createTopic(ClusterFixture.TOPIC);
-      assertThat(awaitError()).isEqualTo(Errors.NONE);
+      assertThat(produceBatch(isIdempotent, sequence)).isEqualTo(Errors.NONE);
     }
     assertThat(readValues()).containsExactly("3");
   }
 
-  /** The wait delays the other topics of the connection. */
+  /** A wait would delay the other topics of the connection. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void waitsOnlyOnceForTopicThatStaysDeleted(boolean isIdempotent) {
+  void doesNotWaitForDeletedTopic(boolean isIdempotent) {
     deleteTopic();
-    for (int timeoutSeconds : List.of(11, 1)) {
-      sendBatch(isIdempotent, 0);
-      fixture.simulator.runUntil(connection::hasResponse, Duration.ofSeconds(timeoutSeconds));
-      assertThat(awaitError()).isNotEqualTo(Errors.NONE);
-    }
+    sendBatch(isIdempotent, 0);
+    fixture.simulator.runUntil(connection::hasResponse, Duration.ofSeconds(1));
+    assertThat(awaitError()).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
-  /** The client would request the creation only after a retriable error. */
+  /** The client requests the creation in the metadata refresh that precedes its retry. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void createsDeletedTopicIfAutomaticCreationIsOn(boolean isIdempotent) {
@@ -146,17 +140,21 @@ class KafkaJsProducerTest {
         new ClusterFixture(
             3, settings -> settings.withValue(KafkaSettings.AUTO_CREATE_TOPICS, "true"));
     var probe = new KafkaTopicProbe(creatingFixture, ClusterFixture.TOPIC);
-    connection = probe.connectTo(probe.findLeader(), "unnamed");
+    connection = probe.connectTo(probe.findLeader(), "");
     for (int sequence = 0; sequence < 3; sequence++) {
       assertThat(produceBatch(isIdempotent, sequence)).isEqualTo(Errors.NONE);
       creatingFixture.<Empty>requireSuccess(
           callback -> creatingFixture.admin.deleteTopic(ClusterFixture.TOPIC, callback));
+      assertThat(produceBatch(isIdempotent, sequence + 1))
+          .isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+      connection.callApi(
+          MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), true).build().data(),
+          6);
     }
   }
 
   /** KafkaJS sends that option only with Metadata, and to any one of its brokers. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void createsNoDeletedTopicIfProducerForbidsCreation() {
     var creatingFixture =
         new ClusterFixture(
@@ -164,16 +162,16 @@ class KafkaJsProducerTest {
     var probe = new KafkaTopicProbe(creatingFixture, ClusterFixture.TOPIC);
     var request = MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), false);
     probe
-        .connectTo(creatingFixture.cluster.getBrokers().getFirst(), "unnamed")
+        .connectTo(creatingFixture.cluster.getBrokers().getFirst(), "")
         .callApi(request.build().data(), 6);
-    connection = probe.connectTo(probe.findLeader(), "unnamed");
+    connection = probe.connectTo(probe.findLeader(), "");
     assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
     creatingFixture.<Empty>requireSuccess(
         callback -> creatingFixture.admin.deleteTopic(ClusterFixture.TOPIC, callback));
 
     Errors error = produceBatch(false, 1);
 
-    assertAll(() -> assertThat(error).isNotEqualTo(Errors.NONE));
+    assertThat(error).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
   @ParameterizedTest
@@ -181,7 +179,7 @@ class KafkaJsProducerTest {
   void failsSendToDeletedTopic(boolean isIdempotent) {
     assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
     deleteTopic();
-    assertThat(produceBatch(isIdempotent, 1)).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+    assertThat(produceBatch(isIdempotent, 1)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
   }
 
   @ParameterizedTest
@@ -200,7 +198,7 @@ class KafkaJsProducerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void storesBatchThatIsForwardedToPausedLeader(boolean isIdempotent) {
-    connection = topic.connectTo(listOtherBrokers().getFirst(), "unnamed");
+    connection = topic.connectTo(listOtherBrokers().getFirst(), "");
     assertThat(produceBatch(isIdempotent, 0)).isEqualTo(Errors.NONE);
     ClusterFixture.setPaused(List.of(leader), true);
     assertThat(produceBatch(isIdempotent, 1)).isEqualTo(Errors.NONE);
@@ -219,22 +217,21 @@ class KafkaJsProducerTest {
   }
 
   @Test
-  void failsSendAtLeaderThatStaysIsolated() {
+  void refusesBatchAtLeaderThatStaysIsolated() {
     assertThat(produceBatch(false, 0)).isEqualTo(Errors.NONE);
     isolateLeader();
     sendBatch(false, 1);
     fixture.simulator.runUntil(connection::hasResponse, CLIENT_TIMEOUT);
-    assertThat(awaitError()).isEqualTo(Errors.BROKER_NOT_AVAILABLE);
+    assertThat(awaitError().exception()).isInstanceOf(RetriableException.class);
   }
 
-  /** A retry after the client's timeout would partition keyless records again, and omit some. */
   @Test
-  void failsIdempotentSendAtLeaderThatStaysIsolatedAndStoresNextSend() {
+  void refusesIdempotentBatchAtLeaderThatStaysIsolatedAndStoresRetry() {
     assertThat(produceBatch(true, 0)).isEqualTo(Errors.NONE);
     isolateLeader();
     sendBatch(true, 1);
     fixture.simulator.runUntil(connection::hasResponse, CLIENT_TIMEOUT);
-    assertThat(awaitError()).isEqualTo(Errors.BROKER_NOT_AVAILABLE);
+    assertThat(awaitError().exception()).isInstanceOf(RetriableException.class);
     sendBatch(true, 1);
     fixture.simulator.getNetwork().healPartitions();
     assertThat(awaitError()).isEqualTo(Errors.NONE);
@@ -250,25 +247,16 @@ class KafkaJsProducerTest {
     assertThat(awaitError()).isNotEqualTo(Errors.NONE);
   }
 
-  /** A retry would omit the records whose new leader has already answered the send. */
   @Test
-  void givesIdempotentProducerOfSeveralShardsNoRetriableErrorInShardOutage() {
-    startShardOutage(true);
-    Errors error = produceBatch(true, 0);
-    assertAll(() -> assertThat(error.exception() instanceof RetriableException).isFalse());
-  }
-
-  /** The outage ends well within the client's timeout. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void storesIdempotentBatchAfterShortShardOutage() {
+  void storesIdempotentRetryAfterShortShardOutage() {
     startShardOutage(true);
 
-    sendBatch(true, 0);
-    fixture.runSeconds(5);
+    assertThat(produceBatch(true, 0).exception()).isInstanceOf(RetriableException.class);
     ClusterFixture.setPaused(fixture.cluster.getBrokers(), false);
+    fixture.runSeconds(5);
 
-    assertThat(awaitError()).isEqualTo(Errors.NONE);
+    assertThat(produceBatch(true, 0)).isEqualTo(Errors.NONE);
+    assertThat(readValues()).containsExactly("0");
   }
 
   private static ClusterFixture createFixture() {
@@ -304,7 +292,7 @@ class KafkaJsProducerTest {
             .filter(broker -> !voterIds.contains(broker.getId()))
             .findFirst()
             .orElseThrow();
-    connection = topic.connectTo(survivor, "unnamed");
+    connection = topic.connectTo(survivor, "");
     List<Integer> otherVoterIds =
         fixture.getShard(produceToOtherShard(isIdempotent)).getVoterIdsList();
     List<SimulatedBroker> pausedVoters =

@@ -32,7 +32,7 @@ class KafkaJsSequenceReuseTest {
 
   private final ClusterFixture fixture = createFixture();
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
-  private SimulatedKafkaClient connection = topic.connectTo(topic.findLeader(), "unnamed");
+  private SimulatedKafkaClient connection = topic.connectTo(topic.findLeader(), "");
   private Compression compression = Compression.NONE;
   private long producerId = 1;
 
@@ -465,7 +465,7 @@ class KafkaJsSequenceReuseTest {
             .filter(broker -> broker.equals(leader) != isForwarded)
             .findFirst()
             .orElseThrow();
-    connection = topic.connectTo(target, "unnamed");
+    connection = topic.connectTo(target, "");
   }
 
   private void replaceLeader() {

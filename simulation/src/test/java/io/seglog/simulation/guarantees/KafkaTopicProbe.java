@@ -26,19 +26,19 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /** Builds Produce requests for a topic of one range, and records every value that it stores. */
-final class KafkaTopicProbe implements RecordHandler {
-  final List<String> storedValues = new ArrayList<>();
+public final class KafkaTopicProbe implements RecordHandler {
+  public final List<String> storedValues = new ArrayList<>();
 
   private final ClusterFixture fixture;
   private final String topic;
   private long readEndOffset;
 
-  KafkaTopicProbe(ClusterFixture fixture, String topic) {
+  public KafkaTopicProbe(ClusterFixture fixture, String topic) {
     this.fixture = fixture;
     this.topic = topic;
   }
 
-  void startReading() {
+  public void startReading() {
     new ConsumerCore(fixture.client, ConsumerConfig.DEFAULT, this)
         .assign(new TopicRange(topic, 0), StartPosition.ofOffset(0));
   }
@@ -59,22 +59,22 @@ final class KafkaTopicProbe implements RecordHandler {
         callback -> fixture.admin.trimRange(new TopicRange(topic, 0), readEndOffset, callback));
   }
 
-  Route lookUpRoute() {
+  public Route lookUpRoute() {
     return fixture
         .<TopicInfo>requireSuccess(callback -> fixture.admin.lookupTopic(topic, callback))
         .getRoutes(0);
   }
 
-  SimulatedBroker findLeader() {
+  public SimulatedBroker findLeader() {
     return fixture.cluster.findBroker(lookUpRoute().getLeaderId()).orElseThrow();
   }
 
-  SimulatedKafkaClient connectTo(SimulatedBroker broker, String softwareName) {
+  public SimulatedKafkaClient connectTo(SimulatedBroker broker, String softwareName) {
     return new SimulatedKafkaClient(
         fixture.cluster, fixture.client.getEnvironment(), broker, softwareName);
   }
 
-  ProduceRequestData createRequest(int acks, MemoryRecords batch) {
+  public ProduceRequestData createRequest(int acks, MemoryRecords batch) {
     var request = new ProduceRequestData().setAcks((short) acks).setTimeoutMs(30_000);
     addBatch(request, batch);
     return request;
@@ -101,7 +101,7 @@ final class KafkaTopicProbe implements RecordHandler {
         record);
   }
 
-  static PartitionProduceResponse awaitResult(SimulatedKafkaClient connection) {
+  public static PartitionProduceResponse awaitResult(SimulatedKafkaClient connection) {
     return ((ProduceResponseData) connection.awaitResponse().orElseThrow())
         .responses()
         .iterator()

@@ -45,7 +45,7 @@ class RetriedBatchMemoryTest {
                   .withValue(ReplicationSettings.BUFFER_BYTES, "8MiB"));
 
   @ParameterizedTest
-  @CsvSource({"librdkafka, 0", "unnamed, -1"})
+  @CsvSource({"librdkafka, 0", "'', -1"})
   void boundsCopiesByRequestMemory(String library, int acks) {
     KafkaTopicProbe topic = createTopic();
     SimulatedBroker leader = topic.findLeader();
@@ -116,7 +116,7 @@ class RetriedBatchMemoryTest {
     KafkaTopicProbe topic = createTopic();
     var otherTopic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
     SimulatedBroker leader = topic.findLeader();
-    SimulatedKafkaClient otherProducer = otherTopic.connectTo(leader, "unnamed");
+    SimulatedKafkaClient otherProducer = otherTopic.connectTo(leader, "");
     ProduceRequestData otherRequest = createRequest(otherTopic, -1, VALUE_BYTES);
     otherProducer.sendRequest(otherRequest, 7);
     assertThat(awaitError(otherProducer)).isEqualTo(Errors.NONE);
@@ -134,13 +134,13 @@ class RetriedBatchMemoryTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation(boolean isIdempotent) {
+  void servesOtherTopicsWhileKafkaJsSendsToDeletedTopic(boolean isIdempotent) {
     KafkaTopicProbe topic = createTopic();
     var otherTopic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
     SimulatedBroker broker = otherTopic.findLeader();
-    List<SimulatedKafkaClient> producers = connectProducers(topic, broker, "unnamed");
-    SimulatedKafkaClient smallProducer = topic.connectTo(broker, "unnamed");
-    SimulatedKafkaClient otherProducer = otherTopic.connectTo(broker, "unnamed");
+    List<SimulatedKafkaClient> producers = connectProducers(topic, broker, "");
+    SimulatedKafkaClient smallProducer = topic.connectTo(broker, "");
+    SimulatedKafkaClient otherProducer = otherTopic.connectTo(broker, "");
     fixture.<Empty>requireSuccess(done -> fixture.admin.deleteTopic(TOPIC, done));
     for (int index = 0; index < PRODUCER_COUNT; index++) {
       long producerId = isIdempotent ? index : -1;
@@ -154,17 +154,9 @@ class RetriedBatchMemoryTest {
 
     assertThat(otherProducer.hasResponse()).as("the response for the other topic").isTrue();
     assertThat(awaitError(otherProducer)).isEqualTo(Errors.NONE);
-    createTopic();
-    assertThat(awaitError(smallProducer)).isEqualTo(Errors.NONE);
-    fixture.runSeconds(24);
-    List<Errors> errors =
-        producers.stream()
-            .filter(SimulatedKafkaClient::hasResponse)
-            .map(RetriedBatchMemoryTest::awaitError)
-            .toList();
-    assertThat(errors)
-        .as("the errors before the client's timeout")
-        .hasSameElementsAs(List.of(Errors.NONE, Errors.INVALID_TOPIC_EXCEPTION));
+    assertThat(awaitError(smallProducer)).isEqualTo(Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(producers.stream().map(RetriedBatchMemoryTest::awaitError))
+        .containsOnly(Errors.UNKNOWN_TOPIC_OR_PARTITION);
     fixture.runSeconds(10);
     assertThat(broker.findInstance().orElseThrow().context().requestMemory().getReservedBytes())
         .isZero();

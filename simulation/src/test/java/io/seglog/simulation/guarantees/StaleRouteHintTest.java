@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -116,7 +117,7 @@ class StaleRouteHintTest {
   void givesMarkedRoutesToUnrecognizedProducerOfOneTopic() {
     stopShard();
     SimulatedKafkaClient client =
-        new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "unnamed");
+        new KafkaTopicProbe(fixture, TOPIC).connectTo(voters.getFirst(), "");
 
     for (int version : List.of(1, 5)) {
       assertThat(listEntries(client, createRequest(TOPIC), version))
@@ -132,9 +133,9 @@ class StaleRouteHintTest {
     fixture.appendRecords(1);
     var probe = new KafkaTopicProbe(fixture, TOPIC);
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
-    probe.connectTo(replicas.getFirst(), "unnamed").callApi(createRequest(TOPIC), 5);
+    probe.connectTo(replicas.getFirst(), "").callApi(createRequest(TOPIC), 5);
     partitionVoters(replicas);
-    SimulatedKafkaClient client = probe.connectTo(replicas.getFirst(), "unnamed");
+    SimulatedKafkaClient client = probe.connectTo(replicas.getFirst(), "");
     assertUnavailable(listEntries(client, createRequest(TOPIC), 5).getFirst());
 
     client.sendRequest(probe.createRequest(-1, createBatch()), 7);
@@ -194,8 +195,8 @@ class StaleRouteHintTest {
             -1, KafkaTopicProbe.createKafkaJsBatch(-1, 0, new SimpleRecord(1, new byte[1]))),
         7);
 
-    assertThat(Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode()))
-        .isEqualTo(Errors.BROKER_NOT_AVAILABLE);
+    assertThat(Errors.forCode(KafkaTopicProbe.awaitResult(client).errorCode()).exception())
+        .isInstanceOf(RetriableException.class);
   }
 
   /** Idempotent KafkaJS lists all topics when it connects, and fails if an entry has an error. */

@@ -1,0 +1,31 @@
+package io.seglog.kafka.produce;
+
+import io.seglog.protocol.Hashes;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies the records of an idempotent producer's request.
+ *
+ * @param recordsHash depends on the topic and the content of each record, but not on its partition
+ * @param layoutHash also depends on the partitions
+ */
+record SendDigest(long producerId, long recordsHash, long layoutHash) {
+  /** Returns null unless every append has a digest. */
+  static @Nullable SendDigest computeDigest(long producerId, List<PartitionAppend> appends) {
+    long recordsHash = 0;
+    long layoutHash = 0;
+    for (PartitionAppend append : appends) {
+      BatchDigest digest = append.getDigest();
+      if (digest == null) {
+        return null;
+      }
+      // The product is linear in the sum, so it does not matter which batch has a record.
+      long batchHash =
+          digest.recordHashSum() * (Hashes.mixBits(append.getTopic().name().hashCode()) | 1);
+      recordsHash += batchHash;
+      layoutHash += Hashes.mixBits(batchHash + append.getResponse().index());
+    }
+    return new SendDigest(producerId, recordsHash, layoutHash);
+  }
+}

@@ -1,0 +1,278 @@
+package io.seglog.simulation.produce;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.guarantees.KafkaTopicProbe;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client without a software name sends to a broker that has no replica of the range. */
+class GatewayProduceTest {
+  private static final int KAFKAJS_VERSION = 7;
+  private static final int NEWER_VERSION = 8;
+
+  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+  private final SimulatedBroker leader = topic.findLeader();
+  private final SimulatedBroker gateway = selectGateway();
+  private SimulatedKafkaClient connection = topic.connectTo(gateway, "");
+
+  @ParameterizedTest
+  @CsvSource({"3, -1", "7, -1", "8, -1", "7, 0"})
+  void keepsForwardingInShardOutage(int version, int acks) {
+    sendBatch(createBatch("before"), version, acks);
+    fixture.runSeconds(1);
+    stopShard();
+
+    for (String value : List.of("first", "second")) {
+      sendBatch(createBatch(value), version, acks);
+      fixture.runSeconds(1);
+    }
+
+    assertThat(topic.storedValues).containsExactly("before", "first", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void forwardsFirstBatchInShardOutage(int acks) {
+    stopShard();
+
+    sendBatch(createBatch("first"), KAFKAJS_VERSION, acks);
+    fixture.runSeconds(4);
+
+    assertThat(topic.storedValues).containsExactly("first");
+  }
+
+  @Test
+  void findsLeaderThatMovedBeforeShardOutage() {
+    assertThat(produceBatch(createBatch("before"))).isEqualTo(Errors.NONE);
+    ClusterFixture.setPaused(List.of(leader), true);
+    fixture.runSeconds(10);
+    stopShard();
+
+    assertThat(produceBatch(createBatch("after"))).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void forwardsPipelinedBatchesWithoutAwaitingEarlierOnes() {
+    assertThat(produceBatch(createBatch("0"))).isEqualTo(Errors.NONE);
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(21));
+    sendBatch(createBatch("1"), NEWER_VERSION, -1);
+    fixture.simulator.runFor(Duration.ofMillis(10));
+    sendBatch(createBatch("2"), NEWER_VERSION, -1);
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+
+    fixture.simulator.runFor(Duration.ofMillis(30));
+
+    assertThat(connection.hasResponse()).as("the second response, within a round trip").isTrue();
+  }
+
+  /** kafka-python does not retry by default, so it expects no duplicate either. */
+  @Test
+  void storesBatchesWithoutProducerIdOnceIfLeaderResponsesAreLost() {
+    assertThat(produceBatch(createBatch("0"))).isEqualTo(Errors.NONE);
+    fixture.blockLink(leader, gateway);
+    IntStream.range(1, 4).forEach(index -> sendBatch(createBatch("" + index), NEWER_VERSION, -1));
+    fixture.runSeconds(1);
+    leader.getMachine().killProcess();
+
+    IntStream.range(1, 4).forEach(_ -> assertThat(awaitError()).isEqualTo(Errors.NONE));
+    fixture.runSeconds(5);
+    assertThat(topic.storedValues).containsExactly("0", "1", "2", "3");
+  }
+
+  @Test
+  void dropsQueuedBatchWhenItsConnectionCloses() {
+    assertThat(produceBatch(createBatch("first"))).isEqualTo(Errors.NONE);
+    // The gateway then has a round of retries in progress, behind which the next batch waits.
+    fixture.blockLink(gateway, leader);
+    sendBatch(createBatch("second"), NEWER_VERSION, -1);
+    fixture.runSeconds(6);
+    sendBatch(createBatch("third"), NEWER_VERSION, -1);
+    fixture.simulator.runFor(Duration.ofMillis(100));
+    connection.close();
+    connection = topic.connectTo(leader, "");
+    assertThat(produceBatch(createBatch("third"))).isEqualTo(Errors.NONE);
+
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(15);
+
+    assertThat(topic.storedValues).containsOnlyOnce("third");
+  }
+
+  @Test
+  void leaderRefusesRenumberedCopyAndStoresOtherRecordsOfNewEpoch() {
+    assertThat(produceBatch(createIdempotentBatch(0, 0, "a"))).isEqualTo(Errors.NONE);
+    connection = topic.connectTo(gateway, "");
+
+    assertThat(produceBatch(createIdempotentBatch(1, 0, "a")))
+        .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
+    assertThat(produceBatch(createIdempotentBatch(2, 0, "b"))).isEqualTo(Errors.NONE);
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).containsExactly("a", "b");
+  }
+
+  @Test
+  void continuesAfterSkippedSequencesOnceBatchIsResent() {
+    assertThat(produceBatch(createIdempotentBatch(0, 0, "a"))).isEqualTo(Errors.NONE);
+
+    assertThat(produceBatch(createIdempotentBatch(0, 5, "b")))
+        .isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(produceBatch(createIdempotentBatch(0, 5, "b"))).isEqualTo(Errors.NONE);
+  }
+
+  /** aiokafka shares the version of KafkaJS, and skips the sequences of its expired batches. */
+  @Test
+  void continuesAfterSkippedSequencesWithoutErrorForVersionOfKafkaJs() {
+    assertThat(produceBatch(createIdempotentBatch(0, 0, "a"))).isEqualTo(Errors.NONE);
+
+    sendBatch(createIdempotentBatch(0, 5, "b"), KAFKAJS_VERSION, -1);
+
+    assertThat(awaitError()).isEqualTo(Errors.NONE);
+  }
+
+  /** A disconnect would only bring the client back to this broker. */
+  @Test
+  void keepsIdleConnectionOfForwardedProducerWithoutAcknowledgements() {
+    sendBatch(createBatch("first"), KAFKAJS_VERSION, 0);
+    fixture.runSeconds(2);
+
+    assertThat(produceBatch(createBatch("second"))).isEqualTo(Errors.NONE);
+  }
+
+  /** The first attempt stores "a", and gets a retriable error for a partition that is absent. */
+  @ParameterizedTest
+  @CsvSource({"a, b, NONE", "b, a, UNKNOWN_SERVER_ERROR"})
+  void refusesRetryOfPartlyStoredSendOnlyIfItsRecordsHaveOtherPartitions(
+      String firstValue, String secondValue, Errors expectedError) {
+    assertThat(produceToTwoPartitions("a", "b"))
+        .containsExactly(Errors.NONE, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+
+    assertThat(produceToTwoPartitions(firstValue, secondValue)).startsWith(expectedError);
+
+    fixture.runSeconds(1);
+    assertThat(topic.storedValues).containsExactly("a");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesRecordsWithoutKeyInCompactedTopic(boolean isForwarded) {
+    fixture.<TopicInfo>requireSuccess(
+        done -> fixture.admin.createTopic("keyed", 1, Map.of("cleanup.policy", "compact"), done));
+    var keyed = new KafkaTopicProbe(fixture, "keyed");
+    SimulatedKafkaClient client =
+        isForwarded ? connection : keyed.connectTo(keyed.findLeader(), SimulatedKafkaClient.JAVA);
+    SimpleRecord[] records = new SimpleRecord[10];
+    Arrays.setAll(
+        records, index -> new SimpleRecord(1, index % 5 == 4 ? null : new byte[1], new byte[1]));
+
+    client.sendRequest(
+        keyed.createRequest(-1, MemoryRecords.withRecords(Compression.NONE, records)),
+        NEWER_VERSION);
+
+    PartitionProduceResponse result = KafkaTopicProbe.awaitResult(client);
+    assertThat(result.errorCode()).isEqualTo(Errors.INVALID_RECORD.code());
+    assertThat(result.recordErrors())
+        .extracting(BatchIndexAndErrorMessage::batchIndex)
+        .containsExactly(4, 9);
+  }
+
+  /** Opens the segment, and returns a broker that has neither a replica of it nor a voter. */
+  private SimulatedBroker selectGateway() {
+    topic.startReading();
+    topic
+        .connectTo(leader, SimulatedKafkaClient.JAVA)
+        .callApi(topic.createRequest(-1, createBatch("initial")), NEWER_VERSION);
+    fixture.runSeconds(1);
+    topic.storedValues.clear();
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    return fixture.cluster.getBrokers().stream()
+        .filter(broker -> !voterIds.contains(broker.getId()))
+        .filter(broker -> !hasReplica(topic.lookUpRoute(), broker.getId()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Pauses a majority of the voters, and at most one follower of the active segment. */
+  private void stopShard() {
+    Route route = topic.lookUpRoute();
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    List<Integer> pausedIds =
+        voterIds.stream()
+            .filter(id -> id != route.getLeaderId())
+            .sorted(Comparator.comparing(id -> hasReplica(route, id)))
+            .limit(voterIds.size() / 2 + 1)
+            .toList();
+    assertThat(pausedIds.stream().filter(id -> hasReplica(route, id))).hasSizeLessThan(2);
+    ClusterFixture.setPaused(
+        pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
+    fixture.runSeconds(3);
+  }
+
+  private static boolean hasReplica(Route route, int brokerId) {
+    return route.getLeaderId() == brokerId || route.getFollowerIdsList().contains(brokerId);
+  }
+
+  private List<Errors> produceToTwoPartitions(String... values) {
+    var data = new TopicProduceData().setName(ClusterFixture.TOPIC);
+    for (int index = 0; index < values.length; index++) {
+      data.partitionData()
+          .add(
+              new PartitionProduceData()
+                  .setIndex(index)
+                  .setRecords(createIdempotentBatch(0, 0, values[index])));
+    }
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    request.topicData().add(data);
+    var response = (ProduceResponseData) connection.callApi(request, KAFKAJS_VERSION);
+    return response.responses().iterator().next().partitionResponses().stream()
+        .map(partition -> Errors.forCode(partition.errorCode()))
+        .toList();
+  }
+
+  private void sendBatch(MemoryRecords batch, int version, int acks) {
+    connection.sendRequest(topic.createRequest(acks, batch), version);
+  }
+
+  private Errors produceBatch(MemoryRecords batch) {
+    sendBatch(batch, NEWER_VERSION, -1);
+    return awaitError();
+  }
+
+  private Errors awaitError() {
+    return Errors.forCode(KafkaTopicProbe.awaitResult(connection).errorCode());
+  }
+
+  private static MemoryRecords createBatch(String value) {
+    return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8)));
+  }
+
+  private static MemoryRecords createIdempotentBatch(int epoch, int sequence, String value) {
+    return MemoryRecords.withIdempotentRecords(
+        Compression.NONE, 1, (short) epoch, sequence, new SimpleRecord(1, value.getBytes(UTF_8)));
+  }
+}
