@@ -32,19 +32,19 @@ class LatestStartTest {
   private final TopicOffsets.Builder storedOffsets =
       TopicOffsets.newBuilder()
           .setTopic(ScriptedCluster.TOPIC)
+          .setRangeCount(2)
           .setTopicId(new TopicId(1, 2).toKey());
-
-  /** A coordinator of release 0.1 omits {@code range_count}. */
-  @Test
-  void startsAtEndIfCoordinatorOmitsRangeCount() throws IOException {
-    assertThat(pollForFiveSeconds(2)).isEqualTo(Map.of(0, END_OFFSET, 1, END_OFFSET));
-  }
 
   @Test
   void startsAvailableRangeBeforeLookupOfOtherRangeTimesOut() throws IOException {
-    storedOffsets.setRangeCount(2);
-
     assertThat(pollForFiveSeconds(1)).isEqualTo(Map.of(0, END_OFFSET));
+  }
+
+  @Test
+  void startsInitialRangeAtItsEndAlthoughAnotherHasOffset() throws IOException {
+    storedOffsets.setInitialRangeCount(2).addOffsetsBuilder().setOffset(7);
+
+    assertThat(pollForFiveSeconds(2)).isEqualTo(Map.of(0, 7L, 1, END_OFFSET));
   }
 
   /** Returns the committed offsets by range index. */

@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.coordinator.GroupMover;
-import io.seglog.groups.query.DefaultOffsetReader;
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.LagReader;
 import io.seglog.groups.query.ShardAccess;
@@ -35,8 +34,6 @@ import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -165,14 +162,6 @@ public final class GroupService {
   public void fetchOffsets(
       GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
     fetchMethod.callCoordinator(request.getGroup(), request, callback);
-  }
-
-  /** As {@link DefaultOffsetReader#addDefaultOffsets}. */
-  public void addDefaultOffsets(
-      GroupOffsetsResponse offsets,
-      Map<String, Set<Integer>> indexesByTopic,
-      Consumer<GroupOffsetsResponse> callback) {
-    new DefaultOffsetReader(shards).addDefaultOffsets(offsets, indexesByTopic, callback);
   }
 
   /**

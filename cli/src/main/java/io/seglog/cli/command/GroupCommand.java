@@ -105,7 +105,8 @@ public final class GroupCommand {
       description = "Sets the offsets at which a group that has no members resumes a topic.",
       footer = {
         "  seglog group reset billing --topic clicks --to-earliest",
-        "  seglog group reset billing --topic clicks --range 2 --to-time 1h --dry-run"
+        "  seglog group reset billing --topic clicks --range 2 --to-time 1h --dry-run",
+        "  seglog group reset billing --topic clicks --to-latest --only-uncommitted"
       })
   void resetOffsets(
       @Parameters(paramLabel = "GROUP", description = NAME_DESCRIPTION) String group,
@@ -123,6 +124,10 @@ public final class GroupCommand {
               description = "Ranges to reset. Default: all.")
           @Nullable List<Integer> rangeIndexes,
       @ArgGroup(multiplicity = "1") ResetTarget target,
+      @Option(
+              names = "--only-uncommitted",
+              description = "Keeps every committed offset. The group may then have members.")
+          boolean onlyUncommitted,
       @Option(names = "--dry-run", description = "Prints the new offsets without storing them.")
           boolean dryRun,
       @Mixin ClientOptions options) {
@@ -133,7 +138,14 @@ public final class GroupCommand {
               admin.lookupTopic(topic).join(), requireNonNullElse(rangeIndexes, List.of()));
       Map<TopicRange, Long> oldOffsets = client.getGroupAdmin().fetchOffsets(group, topic).join();
       Map<TopicRange, Long> newOffsets = findTargetOffsets(admin, ranges, target);
-      if (!dryRun) {
+      if (onlyUncommitted) {
+        if (!dryRun) {
+          client.getGroupAdmin().initializeOffsets(group, newOffsets).join();
+        }
+        Map<TopicRange, Long> storedOffsets =
+            client.getGroupAdmin().fetchOffsets(group, topic).join();
+        newOffsets.replaceAll(storedOffsets::getOrDefault);
+      } else if (!dryRun) {
         client.getGroupAdmin().resetOffsets(group, newOffsets).join();
       }
       terminal.printRows(

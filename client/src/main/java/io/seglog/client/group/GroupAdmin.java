@@ -68,6 +68,20 @@ public final class GroupAdmin {
         callback -> new OffsetReset(loop.getContext(), request, callback).startAttempt());
   }
 
+  /**
+   * Commits {@code offsets} in the ranges that have no committed offset, also while the group has
+   * members. A range in which a member is known to have started earlier gets that start instead.
+   */
+  public CompletableFuture<Empty> initializeOffsets(String group, Map<TopicRange, Long> offsets) {
+    GroupCommitRequest.Builder request = GroupOffsetMessages.createCommit(group, offsets);
+    request
+        .getTopicsBuilderList()
+        .forEach(topic -> topic.addAllInitialOffsets(topic.getOffsetsList()).clearOffsets());
+    return callMethod(
+            GroupMethods.COMMIT_OFFSETS, request.build(), GroupOffsetMessages::checkTopics)
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callMethod(
       RpcMethod<Q, R> method, Q request, Function<R, Result<R>> responseCheck) {
     return loop.submitOperation(callback -> {

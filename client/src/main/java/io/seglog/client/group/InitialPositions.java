@@ -15,6 +15,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.LatestStart.InitialRanges;
+import io.seglog.protocol.message.RangeStart;
 import io.seglog.protocol.message.TopicOffsets;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,14 +30,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the start of a range that has no committed offset. {@code LATEST} applies only to the
  * ranges that existed when the group began to read their topic: a later range takes appends before
  * it is assigned, and starting at its end would skip them.
  *
- * <p>The group's first commit in a topic has the end of every initial range, so a range without an
- * offset was added later. Only {@link #getLatestStart} is thread-safe.
+ * <p>The topic's shard stores the number of those ranges, and the ends that the group's first
+ * member has found. Only {@link #getLatestStart} is thread-safe.
  */
 final class InitialPositions {
   /** {@code initialPosition} applies to the ranges that {@code committedOffsets} lacks. */
@@ -93,7 +96,7 @@ final class InitialPositions {
     return config.initialPosition().equals(StartPosition.LATEST);
   }
 
-  /** The coordinator may ignore the initial offsets. Each owner then commits its own. */
+  /** An initial range without an offset or a stored start begins at its current end. */
   private CompletableFuture<TopicPositions> findLatestPositions(String topic, boolean storesStart) {
     InitialRanges knownRanges = requireNonNull(initialRangesByTopic.get(topic));
     return groupAdmin
@@ -101,7 +104,15 @@ final class InitialPositions {
         .thenCompose(response -> {
           Map<TopicRange, Long> offsets = GroupOffsetMessages.readOffsets(response);
           InitialRanges ranges = updateInitialRanges(knownRanges, response.getTopics(0));
-          if (storesStart && offsets.isEmpty() && ranges.getRangeCount() > 0) {
+          Map<Integer, Long> startsByIndex =
+              response.getTopics(0).getStartsList().stream()
+                  .collect(
+                      Collectors.toMap(
+                          RangeStart::getRangeIndex, RangeStart::getOffset, Math::min));
+          if (storesStart
+              && offsets.isEmpty()
+              && startsByIndex.isEmpty()
+              && ranges.getRangeCount() > 0) {
             return commitEndOffsets(topic, ranges)
                 .thenCompose(_ -> findLatestPositions(topic, /* storesStart= */ false));
           }
@@ -109,10 +120,17 @@ final class InitialPositions {
               new TopicPositions(
                   offsets,
                   range ->
-                      range.index() < ranges.getRangeCount()
-                          ? StartPosition.LATEST
-                          : StartPosition.EARLIEST));
+                      selectPosition(
+                          startsByIndex.get(range.index()),
+                          range.index() < ranges.getRangeCount())));
         });
+  }
+
+  private static StartPosition selectPosition(@Nullable Long storedStart, boolean isInitialRange) {
+    if (storedStart != null) {
+      return StartPosition.ofOffset(storedStart);
+    }
+    return isInitialRange ? StartPosition.LATEST : StartPosition.EARLIEST;
   }
 
   /** Omits a range whose lookup fails or stalls, because it must not block the others. */
@@ -166,7 +184,7 @@ final class InitialPositions {
   private CompletableFuture<InitialRanges> fetchInitialTopic(String topic) {
     return groupAdmin
         .fetchOffsetsResponse(config.group(), topic)
-        .thenCompose(this::selectInitialRangeCount)
+        .thenApply(InitialPositions::selectInitialRangeCount)
         .exceptionallyCompose(cause ->
             cause.getCause() instanceof SeglogException e && e.getCode() == ErrorCode.UNKNOWN_TOPIC
                 ? CompletableFuture.completedFuture(
@@ -181,18 +199,15 @@ final class InitialPositions {
                 current));
   }
 
-  /** Returns the only topic of {@code response}, with a range count of 0 if it has offsets. */
-  private CompletableFuture<TopicOffsets> selectInitialRangeCount(GroupOffsetsResponse response) {
-    TopicOffsets.Builder topic = response.getTopics(0).toBuilder();
-    if (!GroupOffsetMessages.readOffsets(response).isEmpty()) {
-      topic.setRangeCount(0);
-    } else if (topic.getRangeCount() == 0) {
-      // A coordinator of release 0.1 omits range_count.
-      return admin
-          .lookupTopic(topic.getTopic())
-          .thenApply(info -> topic.setRangeCount(info.getRoutesCount()).build());
-    }
-    return CompletableFuture.completedFuture(topic.build());
+  /**
+   * Returns the only topic of {@code response}. A group of release 0.3 has no stored count. Its
+   * first commit had every initial range, so a range without an offset was added later.
+   */
+  private static TopicOffsets selectInitialRangeCount(GroupOffsetsResponse response) {
+    TopicOffsets topic = response.getTopics(0);
+    return topic.hasInitialRangeCount() || GroupOffsetMessages.readOffsets(response).isEmpty()
+        ? topic
+        : topic.toBuilder().setRangeCount(0).build();
   }
 
   /**

@@ -85,7 +85,9 @@ record AbsentRangeFilter(HostedGroup group) {
             .getTopics()
             .findTopic(name)
             .filter(topic ->
-                topic.isAbsent() || (topic.isAvailable() && index >= topic.getRangeCount()))
+                topic.isAbsent()
+                    || (topic.getState() instanceof TopicState.Open
+                        && index >= topic.getRangeCount()))
             .isPresent();
   }
 }

@@ -35,6 +35,20 @@ final class AssignmentHistory {
     this.stateMachine = stateMachine;
   }
 
+  /** Returns the part of {@code assignment} that the history lacks. */
+  List<TopicAssignment> selectNewRanges(ConsumerGroupHeartbeatResponseData.Assignment assignment) {
+    return assignment.topicPartitions().stream()
+        .map(topic -> {
+          BitSet known = rangesByTopicId.getOrDefault(topic.topicId(), new BitSet());
+          return GroupDescriptions.createAssignment(
+              stateMachine.findTopicName(topic.topicId()).orElse(""),
+              topic.topicId(),
+              topic.partitions().stream().filter(index -> !known.get(index)).toList());
+        })
+        .filter(topic -> topic.getRangeIndexesCount() > 0)
+        .toList();
+  }
+
   void addAssignment(ConsumerGroupHeartbeatResponseData.Assignment assignment) {
     for (var topic : assignment.topicPartitions()) {
       addRanges(

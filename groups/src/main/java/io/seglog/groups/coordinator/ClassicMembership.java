@@ -103,7 +103,6 @@ public final class ClassicMembership {
         request.groupInstanceId() != null
             && request.memberId().isEmpty()
             && ClassicPayloads.hasPendingRevocation(group.getStateMachine().describeClassicGroup());
-    recordLostPositions(request.memberId(), subscription);
     group.getStateMachine().applyClassicJoin(client, request, future);
     if (restartsDuringRevocation
         && future.isDone()
@@ -220,6 +219,7 @@ public final class ClassicMembership {
       if (request.getToleratesUnavailableRanges()) {
         // No broker forwards the heartbeats of these libraries.
         state.joinBrokerId = group.getLocalBrokerId();
+        state.toleratesUnavailableRanges = true;
       }
       if (group.getStateMachine().isClassicLeader(member.getMemberId())) {
         reportOutdatedRangeCount(request, response);
@@ -291,36 +291,6 @@ public final class ClassicMembership {
   }
 
   /**
-   * A member that joins a stable group again with the same topics can make every member drop its
-   * positions. KafkaJS does that after each leader change. The rebalance for a new member does not
-   * count, and neither does its second, cooperative phase.
-   */
-  private void recordLostPositions(String memberId, Subscription subscription) {
-    if (subscription.topics().isEmpty()
-        || !subscription.topics().equals(group.getMembers().getSubscription(memberId).topics())
-        || !group.getStateMachine().isStableClassicGroup()) {
-      return;
-    }
-    var classicGroup = group.getStateMachine().describeClassicGroup();
-    if (ClassicPayloads.hasPendingRevocation(classicGroup)) {
-      return;
-    }
-    for (var member : classicGroup.members()) {
-      GroupMembers.MemberState state = group.getMembers().getMember(member.memberId());
-      for (var assignment :
-          ClassicPayloads.readAssignment(classicGroup.protocolType(), member.memberAssignment())) {
-        if (state.hasClassicAssignment && !state.withheldTopics.contains(assignment.getTopic())) {
-          group
-              .getTopics()
-              .findTopic(assignment.getTopic())
-              .ifPresent(topic ->
-                  topic.getEmptyRanges().recordLostPositions(assignment.getRangeIndexesList()));
-        }
-      }
-    }
-  }
-
-  /**
    * A join without a member id may be that of a fenced member, and the rebalance would then wait
    * for its former id. Fenced members own no ranges, so all of them are removed. One that has kept
    * its id gets {@code UNKNOWN_MEMBER_ID}, and joins with a new one.
@@ -378,7 +348,7 @@ public final class ClassicMembership {
       lastLeaderId = request.memberId();
       group
           .listSubscribedTopics()
-          .forEach(name -> group.getTopics().trackTopic(name).requestGrowthCheck());
+          .forEach(name -> group.getTopics().trackTopic(name).getGate().requestGrowthCheck());
     }
   }
 
@@ -490,7 +460,7 @@ public final class ClassicMembership {
       int assignedCount = rangeCountsByTopic.getOrDefault(topic.getName(), topic.getRangeCount());
       boolean isCountCurrent = assignedCount == topic.getRangeCount();
       if (!isCountCurrent || !mustRejoin) {
-        hasOmittedRange |= topic.recordGrowthCheck(isCountCurrent);
+        hasOmittedRange |= topic.getGate().recordGrowthCheck(isCountCurrent);
       }
     }
     return hasOmittedRange;
@@ -531,15 +501,22 @@ public final class ClassicMembership {
                 var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
                 releaseDeletedTopics(member, withheldTopics);
                 member.withheldTopics = withheldTopics;
+                response.setAssignment(
+                    absentRangeFilter.filterAssignment(
+                        memberId,
+                        ClassicPayloads.removeTopics(
+                            response.assignment(),
+                            withheldTopics,
+                            member.needsUnmodifiedAssignment)));
+                if (!group.getMembers().getSubscription(memberId).topics().isEmpty()) {
+                  group
+                      .getTopics()
+                      .recordAssignment(
+                          ClassicPayloads.readAssignment(
+                              ConsumerProtocol.PROTOCOL_TYPE, response.assignment()));
+                }
                 member.hasClassicAssignment = true;
-                callback.accept(
-                    response.setAssignment(
-                        absentRangeFilter.filterAssignment(
-                            memberId,
-                            ClassicPayloads.removeTopics(
-                                response.assignment(),
-                                withheldTopics,
-                                member.needsUnmodifiedAssignment))));
+                callback.accept(response);
               }
             });
   }

@@ -75,10 +75,13 @@ public record ConsumerMembership(HostedGroup group) {
     }
     if (response.assignment() != null) {
       GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
-      if (member.assignmentHistory == null || request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
-        member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
-      }
-      member.assignmentHistory.addAssignment(response.assignment());
+      AssignmentHistory history =
+          member.assignmentHistory == null || request.memberEpoch() == GroupMethods.JOIN_EPOCH
+              ? new AssignmentHistory(group.getStateMachine())
+              : member.assignmentHistory;
+      group.getTopics().recordAssignment(history.selectNewRanges(response.assignment()));
+      history.addAssignment(response.assignment());
+      member.assignmentHistory = history;
       if (client.ticket() != null && request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
         // The member may get the epoch that a delayed commit from before its removal has.
         member.commitOrder.recordTicket(client.ticket());
@@ -182,7 +185,10 @@ public record ConsumerMembership(HostedGroup group) {
         group
             .getMembers()
             .findMember(request.getMemberId())
-            .ifPresent(member -> member.latestStart = LatestStarts.readStart(request));
+            .ifPresent(member -> {
+              member.startsAtLatest = true;
+              group.getTopics().recordLatestStart(request.getLatestStart());
+            });
       }
       return Result.ofValue(toNativeResponse(response));
     } catch (ApiException e) {

@@ -8,12 +8,13 @@ import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitTicket;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.MembershipVersion;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
-import io.seglog.runtime.rpc.RpcNode;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rejoinTimeoutNanos the time within which the members of an earlier coordinator join this
  *     one
+ * @param brokerChangeNanos when a broker last joined, failed or changed its state
  */
 record CoordinatorContext(
     ShardAccess shards,
@@ -31,7 +33,7 @@ record CoordinatorContext(
     long rejoinTimeoutNanos,
     MemoryAccount memory,
     CommitOrderCache commitOrders,
-    RestartMarkCache restartMarkCache,
+    AtomicLong brokerChangeNanos,
     GroupShards groupShards,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
@@ -40,10 +42,16 @@ record CoordinatorContext(
     LongAdder withheldTopicCount) {
 
   static CoordinatorContext createContext(
-      RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
+      ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     Metrics metrics = shards.environment().metrics();
     var memory = new MemoryAccount(settings.getValue(GroupSettings.MEMORY_BYTES));
     shards.environment().memory().addSource(MemoryKind.GROUPS, memory::getTotalBytes);
+    Clock clock = shards.environment().clock();
+    var brokerChangeNanos = new AtomicLong(clock.getNanoTime());
+    locator
+        .membership()
+        .addConfirmedChangeListener(
+            shards.environment().eventLoop(), () -> brokerChangeNanos.set(clock.getNanoTime()));
     return new CoordinatorContext(
         shards,
         locator,
@@ -52,7 +60,7 @@ record CoordinatorContext(
         settings.getValue(GroupSettings.SESSION_TIMEOUT) / 2 * 3,
         memory,
         new CommitOrderCache(memory.getLimitBytes() / 16),
-        new RestartMarkCache(shards.environment(), locator, rpc, memory.getLimitBytes() / 16),
+        brokerChangeNanos,
         new GroupShards(shards.environment(), shards.metadata(), locator.isolation()::listShardIds),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),

@@ -39,7 +39,7 @@ public final class GroupCoordinator {
 
   public GroupCoordinator(
       RpcNode rpc, ShardAccess shards, CoordinatorLocator locator, Settings settings) {
-    context = CoordinatorContext.createContext(rpc, shards, locator, settings);
+    context = CoordinatorContext.createContext(shards, locator, settings);
     mover = new GroupMover(context, settings, rpc);
     table = mover.getTable();
     deleter = new GroupDeleter(context, this);
@@ -142,28 +142,19 @@ public final class GroupCoordinator {
         Result.forwardFailure(
             callback,
             hosted -> {
-              if (hosted.isEmpty()) {
-                new OffsetReader(context.shards()).fetchOffsets(request, callback);
-                return;
-              }
-              GroupTopics topics = hosted.get().getTopics();
-              boolean wasActive = hosted.get().isActive();
-              // Precedes the read: a member that has seen later offsets reports no initial range.
-              LatestStarts starts = hosted.get().getMembers().captureLatestStarts();
-              new OffsetReader(context.shards(), topics::awaitCommits)
+              boolean wasActive = hosted.filter(HostedGroup::isActive).isPresent();
+              hosted
+                  .map(group -> new OffsetReader(context.shards(), group.getTopics()::awaitCommits))
+                  .orElseGet(() -> new OffsetReader(context.shards()))
                   .fetchOffsets(
                       request,
-                      result -> {
-                        if (wasActive && hosted.get().isDiscarded()) {
-                          // Only the next coordinator knows the positions without a commit.
-                          callback.accept(Result.ofFailure(HostedGroup.DISCARDED));
-                          return;
-                        }
-                        callback.accept(
-                            result
-                                .map(topics::markRecreatedTopics)
-                                .map(starts::addInitialRangeCounts));
-                      });
+                      result ->
+                          callback.accept(
+                              // Only the next coordinator knows which starts the members may get.
+                              wasActive && hosted.orElseThrow().isDiscarded()
+                                  ? Result.ofFailure(HostedGroup.DISCARDED)
+                                  : result.map(
+                                      offsets -> GroupTopics.selectStarts(hosted, offsets))));
             }));
   }
 

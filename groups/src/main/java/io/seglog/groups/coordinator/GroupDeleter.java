@@ -1,6 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.GroupLister;
+import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -9,6 +10,8 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopicSummary;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -112,9 +115,6 @@ final class GroupDeleter {
         ticket,
         result -> {
           deletingNames.remove(name);
-          if (result.isSuccess()) {
-            context.restartMarkCache().removeMarks(name);
-          }
           callback.accept(
               result.flatMap(hadOffsets ->
                   wasListed || hadOffsets
@@ -144,15 +144,32 @@ final class GroupDeleter {
                   Consumer<Result<Empty>> finish =
                       result -> {
                         openEntries.forEach(this::closeEntry);
-                        callback.accept(result.map(_ -> hasOffsets));
+                        Result.<Empty, Boolean>forwardFailure(
+                                callback, _ -> deleteMarkers(entries, hasOffsets, callback))
+                            .accept(result);
                       };
                   FanOut.<GroupTopicSummary, Empty>collectResults(
-                      entries,
+                      entries.stream().filter(entry -> !entry.getIsResetMarker()).toList(),
                       (entry, done) -> openEntry(entry, openEntries, done),
                       Result.forwardFailure(
                           finish,
                           _ -> deleteOffsets(name, openEntries, hasOffsets, ticket, finish)));
                 }));
+  }
+
+  private void deleteMarkers(
+      List<GroupTopicSummary> entries, boolean hasOffsets, Consumer<Result<Boolean>> callback) {
+    FanOut.<GroupTopicSummary, OperationResult>collectResults(
+        entries.stream().filter(GroupTopicSummary::getIsResetMarker).toList(),
+        (entry, done) ->
+            context
+                .shards()
+                .metadata()
+                .submitOperation(
+                    Operation.newBuilder().setDeleteResetMarkers(entry.getKey()).build(),
+                    ShardAccess.TIMEOUT_NANOS,
+                    done),
+        result -> callback.accept(result.map(_ -> hasOffsets)));
   }
 
   private void openEntry(

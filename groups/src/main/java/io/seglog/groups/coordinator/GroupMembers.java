@@ -2,7 +2,6 @@ package io.seglog.groups.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.MemberSnapshot;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -14,7 +13,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
@@ -103,8 +101,13 @@ final class GroupMembers {
      */
     @Nullable Integer joinBrokerId;
 
-    /** Null unless the member is a native client that starts at {@code LATEST}. */
-    @Nullable LatestStart latestStart;
+    /** Whether the member is a native client that starts at {@code LATEST}. */
+    boolean startsAtLatest;
+
+    /**
+     * Whether the classic member reads its other ranges while it owns one of an unavailable shard.
+     */
+    boolean toleratesUnavailableRanges;
 
     /** Whether a topic has grown since a classic follower was made to refresh its metadata. */
     boolean needsMetadataRefresh;
@@ -219,12 +222,13 @@ final class GroupMembers {
 
   void setSubscription(String memberId, Subscription subscription) {
     MemberState member = getMember(memberId);
+    Set<String> previousTopics = member.getKafkaTopics();
+    member.subscription = subscription;
     if (member.assignmentHistory == null) {
-      member.getKafkaTopics().stream()
+      previousTopics.stream()
           .filter(name -> !subscription.topics().contains(name))
           .forEach(group.getTopics()::recordDeparture);
     }
-    member.subscription = subscription;
     member.memory.setSizeBytes(subscription.sizeBytes());
     subscription.topics().forEach(group.getTopics()::trackTopic);
   }
@@ -248,17 +252,10 @@ final class GroupMembers {
     return membersById.values().stream().anyMatch(member -> member.getKafkaTopics().contains(name));
   }
 
-  LatestStarts captureLatestStarts() {
-    return new LatestStarts(
-        membersById.values().stream()
-            .flatMap(member -> Stream.ofNullable(member.latestStart))
-            .toList());
-  }
-
-  /** Returns whether each member that may read the topic {@code name} has a {@code latestStart}. */
+  /** Returns whether each member that may read the topic {@code name} starts at {@code LATEST}. */
   boolean hasOnlyLatestSubscribers(String name) {
     return membersById.values().stream()
-        .filter(member -> member.latestStart == null)
+        .filter(member -> !member.startsAtLatest)
         .map(member -> member.subscription)
         .noneMatch(subscription ->
             subscription.topics().contains(name) || !subscription.pattern().isEmpty());
@@ -312,15 +309,14 @@ final class GroupMembers {
             .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
             .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
             .setIsFenced(member.isFenced)
+            .setStartsAtLatest(member.startsAtLatest)
+            .setToleratesUnavailableRanges(member.toleratesUnavailableRanges)
             .setNeedsMetadataRefresh(member.needsMetadataRefresh);
     if (member.assignmentHistory != null) {
       snapshot.setHistory(member.assignmentHistory.takeSnapshot());
     }
     if (member.joinBrokerId != null) {
       snapshot.setJoinBrokerId(member.joinBrokerId);
-    }
-    if (member.latestStart != null) {
-      snapshot.setLatestStart(member.latestStart);
     }
     return snapshot.build();
   }
@@ -342,7 +338,8 @@ final class GroupMembers {
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
-    member.latestStart = snapshot.hasLatestStart() ? snapshot.getLatestStart() : null;
+    member.startsAtLatest = snapshot.getStartsAtLatest();
+    member.toleratesUnavailableRanges = snapshot.getToleratesUnavailableRanges();
     member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
     if (snapshot.hasHistory()) {
       member.assignmentHistory = new AssignmentHistory(group.getStateMachine());

@@ -7,7 +7,11 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.LatestStart;
+import io.seglog.protocol.message.RangeStart;
 import io.seglog.protocol.message.StoredTopic;
+import io.seglog.protocol.message.TopicAssignment;
+import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.loop.FanOut;
 import java.util.Collection;
@@ -36,7 +40,6 @@ final class GroupTopics {
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final Map<String, TrackedTopic> topicsByName = new LinkedHashMap<>();
-  private final RestartMarks restartMarks;
   private Set<String> matchingNames = Set.of();
 
   /** The subscribed patterns whose topics exceeded the limit of one group at the last listing. */
@@ -48,13 +51,11 @@ final class GroupTopics {
   GroupTopics(CoordinatorContext context, HostedGroup group) {
     this.context = context;
     this.group = group;
-    restartMarks = new RestartMarks(group.getMemory().openChild(0));
-    context.restartMarkCache().getTickCounts(group.getName()).forEach(restartMarks::addMark);
   }
 
   /** Returns the least memory that tracking {@code names} adds. */
   long estimateGrowthBytes(Collection<String> names) {
-    return TrackedTopic.BASE_SIZE_BYTES
+    return TopicResolver.BASE_SIZE_BYTES
         * names.stream().filter(name -> !topicsByName.containsKey(name)).count();
   }
 
@@ -62,12 +63,11 @@ final class GroupTopics {
     TrackedTopic topic = topicsByName.get(name);
     if (topic == null) {
       topic = new TrackedTopic(context, group, name);
-      topic.setRestartTickCount(restartMarks.removeMark(name));
       topicsByName.put(name, topic);
       if (group.isDiscarded()) {
         topic.close();
       }
-      topic.refreshTopic();
+      topic.getResolver().refreshTopic();
     }
     return topic;
   }
@@ -80,7 +80,8 @@ final class GroupTopics {
   void awaitTopics(Collection<String> names, Runnable callback) {
     FanOut.<String, String>collectValues(
         List.copyOf(names),
-        (name, done) -> trackTopic(name).awaitResolution(() -> done.accept(name)),
+        (name, done) ->
+            trackTopic(name).awaitState(/* needsNewLookup= */ false, () -> done.accept(name)),
         _ -> callback.run());
   }
 
@@ -88,7 +89,8 @@ final class GroupTopics {
   void awaitLookups(Collection<String> names, Runnable callback) {
     FanOut.<String, String>collectValues(
         List.copyOf(names),
-        (name, done) -> trackTopic(name).awaitLookup(() -> done.accept(name)),
+        (name, done) ->
+            trackTopic(name).awaitState(/* needsNewLookup= */ true, () -> done.accept(name)),
         _ -> callback.run());
   }
 
@@ -102,30 +104,49 @@ final class GroupTopics {
     }
   }
 
-  /** As {@link TrackedTopic#recordDeparture}, for a topic that may not be tracked. */
+  /** Call this after a Kafka member has stopped reading the topic {@code name}. */
   void recordDeparture(String name) {
-    TrackedTopic topic = topicsByName.get(name);
-    if (topic != null) {
-      topic.recordDeparture();
-    }
+    findTopic(name).ifPresent(TrackedTopic::updateReaders);
   }
 
-  /**
-   * Marks the topics of {@code offsets} for which {@link TrackedTopic#startsAtFirstRecord}, and
-   * adds {@link EmptyRanges#getResumeOffsets}.
-   */
-  GroupOffsetsResponse markRecreatedTopics(GroupOffsetsResponse offsets) {
-    adoptReplicatedMarks();
-    GroupOffsetsResponse.Builder response = offsets.toBuilder();
-    for (int index = 0; index < offsets.getTopicsCount(); index++) {
-      TrackedTopic topic = topicsByName.get(offsets.getTopics(index).getTopic());
-      if (topic != null && !offsets.getTopics(index).hasFailure() && group.isActive()) {
-        response
-            .getTopicsBuilder(index)
-            .setStartsAtFirstRecord(topic.startsAtFirstRecord())
-            .putAllResumeOffsetsByIndex(
-                topic.getEmptyRanges().getResumeOffsets(offsets.getTopics(index).getTopicId()));
-      }
+  /** Call this before the Kafka member that gets these ranges counts as their reader. */
+  void recordAssignment(List<TopicAssignment> assignment) {
+    if (assignment.stream()
+        .anyMatch(ranges ->
+            findTopic(ranges.getTopic()).filter(TrackedTopic::hasKafkaStarts).isPresent())) {
+      group.removeDepartedMembers(); // The starts end if their last reader has expired.
+    }
+    assignment.forEach(ranges ->
+        findTopic(ranges.getTopic())
+            .ifPresent(topic -> topic.recordAssignment(ranges.getRangeIndexesList())));
+  }
+
+  /** As {@link TrackedTopic#recordInitialRanges}, for each tracked topic. */
+  void recordLatestStart(LatestStart start) {
+    start
+        .getRangesByTopicMap()
+        .forEach((name, ranges) ->
+            findTopic(name).ifPresent(topic -> topic.recordInitialRanges(ranges)));
+  }
+
+  /** Removes the starts that are for Kafka members, unless one has to resume there. */
+  static GroupOffsetsResponse selectStarts(
+      Optional<HostedGroup> group, GroupOffsetsResponse offsets) {
+    GroupOffsetsResponse.Builder response = offsets.toBuilder().clearTopics();
+    for (TopicOffsets topic : offsets.getTopicsList()) {
+      List<RangeStart> starts =
+          group
+              .filter(HostedGroup::isActive)
+              .flatMap(active -> active.getTopics().findTopic(topic.getTopic()))
+              .flatMap(tracked -> tracked.selectStarts(topic))
+              .orElseGet(() ->
+                  topic.getStartsList().stream()
+                      .filter(start -> start.getSource() == RangeStart.Source.NATIVE_LATEST)
+                      .toList());
+      response.addTopics(
+          starts.size() == topic.getStartsCount()
+              ? topic
+              : topic.toBuilder().clearStarts().addAllStarts(starts).build());
     }
     return response.build();
   }
@@ -138,22 +159,23 @@ final class GroupTopics {
     long missingBytes =
         names.stream()
             .map(topicsByName::get)
-            .mapToLong(topic -> topic == null ? 0 : topic.getMissingBytes())
+            .mapToLong(topic -> topic == null ? 0 : topic.getResolver().getMissingBytes())
             .sum();
     return group.getMemory().exceedsGroupLimit(missingBytes);
   }
 
   boolean wasAnySessionValidAt(long nanoTime) {
-    return topicsByName.values().stream().anyMatch(topic -> topic.wasSessionValidAt(nanoTime));
+    return streamWriters().anyMatch(writer -> writer.wasValidAt(nanoTime));
   }
 
   boolean isAnyLoading(Collection<String> names) {
-    return names.stream().anyMatch(name -> trackTopic(name).isLoading());
+    return names.stream()
+        .anyMatch(name -> trackTopic(name).getState() instanceof TopicState.Loading);
   }
 
   Set<String> selectWithheldTopics(Collection<String> names) {
     return names.stream()
-        .filter(name -> !trackTopic(name).isAssignable())
+        .filter(name -> !trackTopic(name).getGate().isAssignable())
         .collect(Collectors.toSet());
   }
 
@@ -164,8 +186,17 @@ final class GroupTopics {
    */
   boolean defersWithholding(Collection<String> names) {
     return names.stream().map(this::trackTopic).allMatch(TrackedTopic::isShardUnavailable)
-        && topicsByName.values().stream().anyMatch(TrackedTopic::hasUncommittableRange)
-        && topicsByName.values().stream().noneMatch(TrackedTopic::isRebalanceRequired);
+        && topicsByName.values().stream()
+            .anyMatch(topic -> topic.hasUncommittableRange() || topic.hasUnknownPosition())
+        && !isRebalanceRequired();
+  }
+
+  /**
+   * Returns whether an avoidable rebalance could cost a Kafka member a position that is not stored.
+   */
+  boolean protectsUnknownPositions() {
+    return topicsByName.values().stream().anyMatch(TrackedTopic::hasUnknownPosition)
+        && !isRebalanceRequired();
   }
 
   /** Tracks the topics of the cluster that match a member's pattern. */
@@ -183,7 +214,9 @@ final class GroupTopics {
 
   /** Returns the topics whose added ranges the leader of a classic group may not know. */
   List<TrackedTopic> listGrownTopics() {
-    return topicsByName.values().stream().filter(TrackedTopic::hasUnassignedRanges).toList();
+    return topicsByName.values().stream()
+        .filter(topic -> topic.getGate().hasUnassignedRanges())
+        .toList();
   }
 
   /**
@@ -192,11 +225,14 @@ final class GroupTopics {
    */
   boolean takeRecreationReports() {
     List<TrackedTopic> markedTopics =
-        topicsByName.values().stream().filter(TrackedTopic::startsAtFirstRecord).toList();
+        topicsByName.values().stream()
+            .filter(topic -> topic.getGate().hasRecreationReport() && topic.hasResetMarker())
+            .toList();
     Set<String> subscribedNames = markedTopics.isEmpty() ? Set.of() : group.listSubscribedTopics();
     boolean hasReport = false;
     for (TrackedTopic topic : markedTopics) {
-      hasReport |= !subscribedNames.contains(topic.getName()) && topic.takeRecreationReport();
+      hasReport |=
+          !subscribedNames.contains(topic.getName()) && topic.getGate().takeRecreationReport();
     }
     return hasReport;
   }
@@ -215,22 +251,20 @@ final class GroupTopics {
     }
     List<TrackedTopic> awaitedTopics =
         List.copyOf(topicsByName.values()).reversed().stream()
-            .filter(TrackedTopic::awaitsRecreation)
+            .filter(topic -> topic.getGate().hasRecreationReport() && topic.findSession().isEmpty())
             .limit(MAX_AWAITED_TOPIC_COUNT)
             .toList();
     for (String name : List.copyOf(topicsByName.keySet())) {
       TrackedTopic topic = trackTopic(name);
-      topic.countRestartTick();
-      if (topic.countUnusedTicks(
+      if (topic.countTick(
               usesAllTopics
                   || subscribedNames.contains(name)
                   || matchingNames.contains(name)
                   || awaitedTopics.contains(topic))
           < HostedGroup.MAX_IDLE_TICKS) {
-        topic.refreshTopic();
+        topic.getResolver().refreshTopic();
       } else {
         topicsByName.remove(name);
-        retainMark(topic);
         topic.closeAsUnused();
         group.getStateMachine().setTopic(name, null);
       }
@@ -247,34 +281,37 @@ final class GroupTopics {
           boolean uncertain =
               names.stream()
                   .map(this::trackTopic)
-                  .anyMatch(
-                      topic -> topic.awaitsEarlierMembers() || topic.getOpenTopic().isFailure());
+                  .anyMatch(topic ->
+                      topic.getState().toResult().isFailure()
+                          || topic.findWriter().orElseThrow().awaitsEarlierMembers());
           callback.accept(uncertain ? Result.ofFailure(HostedGroup.AWAITING_MEMBERS) : Result.DONE);
         });
   }
 
-  /** As {@link TrackedTopic#flushSession}, for every topic. */
-  void flushSessions(Runnable callback) {
-    flushSessions(List.copyOf(topicsByName.values()), callback);
-  }
-
-  private static void flushSessions(List<TrackedTopic> topics, Runnable callback) {
-    FanOut.<TrackedTopic, TrackedTopic>collectValues(
-        topics, (topic, done) -> topic.flushSession(() -> done.accept(topic)), _ -> callback.run());
-  }
-
-  /** As {@link #flushSessions}, but does not wait for a shard that is known to be unavailable. */
+  /**
+   * Completes the sessions' writes, and discards the group if one is fenced. It does not wait for a
+   * shard that is known to be unavailable.
+   */
   void flushAvailableSessions(Runnable callback) {
-    flushSessions(
-        topicsByName.values().stream().filter(TrackedTopic::isAvailable).toList(), callback);
+    FanOut.<TrackedTopic, TrackedTopic>collectValues(
+        topicsByName.values().stream()
+            .filter(topic -> topic.getState() instanceof TopicState.Open)
+            .toList(),
+        (topic, done) -> {
+          topic.storeMemberPresence();
+          topic.confirmSession(_ -> done.accept(topic));
+        },
+        _ -> callback.run());
   }
 
   List<OffsetSession> listSessions() {
-    return topicsByName.values().stream().flatMap(topic -> topic.findSession().stream()).toList();
+    return streamWriters().map(OffsetWriter::getSession).toList();
   }
 
   Stream<StoredTopic> listStoredTopics() {
-    return topicsByName.values().stream().flatMap(topic -> topic.findStoredTopic().stream());
+    return topicsByName.values().stream()
+        .map(TrackedTopic::toStoredTopic)
+        .filter(topic -> topic.getSummary().hasTopicId() || topic.getAwaitsRecreation());
   }
 
   void restoreTopic(StoredTopic stored) {
@@ -286,28 +323,7 @@ final class GroupTopics {
   }
 
   void close() {
-    topicsByName.values().forEach(this::retainMark);
-    context.restartMarkCache().storeMarks(group.getName(), restartMarks.copyMarks());
     List.copyOf(topicsByName.values()).forEach(TrackedTopic::close);
-  }
-
-  /** The marks of another coordinator can arrive after this one has loaded the group. */
-  private void adoptReplicatedMarks() {
-    context
-        .restartMarkCache()
-        .getTickCounts(group.getName())
-        .forEach((name, tickCount) -> {
-          TrackedTopic topic = topicsByName.get(name);
-          if (topic != null && !topic.startsAtFirstRecord()) {
-            topic.setRestartTickCount(tickCount);
-          }
-        });
-  }
-
-  private void retainMark(TrackedTopic topic) {
-    if (topic.startsAtFirstRecord()) {
-      restartMarks.addMark(topic.getName(), topic.getRestartTickCount());
-    }
   }
 
   /**
@@ -370,7 +386,7 @@ final class GroupTopics {
   /** Stops at a count that cannot fit in memory, which {@link #trackMatches} then refuses. */
   private void addMatches(
       Pattern pattern, List<TopicSummary> page, Map<String, Integer> rangeCountsByName) {
-    long maxCount = group.getMemory().getLimitBytes() / TrackedTopic.BASE_SIZE_BYTES + 1;
+    long maxCount = group.getMemory().getLimitBytes() / TopicResolver.BASE_SIZE_BYTES + 1;
     for (TopicSummary topic : page) {
       if (rangeCountsByName.size() < maxCount && pattern.matches(topic.getName())) {
         rangeCountsByName.put(topic.getName(), topic.getRangeCount());
@@ -386,10 +402,12 @@ final class GroupTopics {
       String pattern, Map<String, Integer> rangeCountsByName, Set<String> names) {
     var newTopics = new TreeMap<>(rangeCountsByName);
     newTopics.keySet().removeIf(topicsByName::containsKey);
-    long growthBytes = newTopics.values().stream().mapToLong(TrackedTopic::estimateSizeBytes).sum();
+    long growthBytes =
+        newTopics.values().stream().mapToLong(TopicResolver::estimateSizeBytes).sum();
     oversizedPatterns.remove(pattern);
     if (group.getMemory().hasCapacity(growthBytes)) {
-      newTopics.forEach((name, rangeCount) -> trackTopic(name).reserveMemory(rangeCount));
+      newTopics.forEach(
+          (name, rangeCount) -> trackTopic(name).getResolver().reserveMemory(rangeCount));
     } else if (group.getMemory().exceedsGroupLimit(growthBytes)) {
       oversizedPatterns.add(pattern);
     } else {
@@ -405,8 +423,14 @@ final class GroupTopics {
   }
 
   Stream<TopicSummary> streamKnownTopics() {
-    return topicsByName.values().stream()
-        .filter(topic -> !topic.isAbsent())
-        .flatMap(topic -> topic.findSummary().stream());
+    return listStoredTopics().map(StoredTopic::getSummary).filter(TopicSummary::hasTopicId);
+  }
+
+  private boolean isRebalanceRequired() {
+    return topicsByName.values().stream().anyMatch(topic -> topic.getGate().isRebalanceRequired());
+  }
+
+  private Stream<OffsetWriter> streamWriters() {
+    return topicsByName.values().stream().flatMap(topic -> topic.findWriter().stream());
   }
 }

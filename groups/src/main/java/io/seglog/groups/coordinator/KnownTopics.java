@@ -4,7 +4,6 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ListTopics;
-import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import java.util.Comparator;
@@ -19,14 +18,6 @@ public final class KnownTopics {
   private static final int PAGE_TOPIC_COUNT = 1000;
 
   private KnownTopics() {}
-
-  static TopicSummary createSummary(String name, TopicKey topicId, int rangeCount) {
-    return TopicSummary.newBuilder()
-        .setName(name)
-        .setTopicId(topicId)
-        .setRangeCount(rangeCount)
-        .build();
-  }
 
   /** A name repeats if groups disagree on its id or range count. */
   static TopicPage selectPage(

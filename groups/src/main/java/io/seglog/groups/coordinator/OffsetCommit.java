@@ -12,9 +12,12 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.RangeStart.Source;
+import io.seglog.protocol.message.StartChange;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.loop.FanOut;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.protocol.Errors;
@@ -22,16 +25,46 @@ import org.apache.kafka.common.protocol.Errors;
 /** Executes one commit request. Its topics succeed or fail independently. */
 record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRequest request) {
   void commitOffsets(Consumer<Result<GroupOffsetsResponse>> callback) {
+    if (request.getTopicsList().stream().anyMatch(offsets -> offsets.getStartsCount() > 0)) {
+      recordListedEnds(callback);
+      return;
+    }
     // Checked before any session opens, so that a removed member cannot fence another coordinator.
     Result<Empty> admission = runCheck(this::checkRequest).flatMap(_ -> admitMemberTicket());
     if (admission.isFailure()) {
       callback.accept(Result.ofFailure(admission.getFailure()));
       return;
     }
+    runTopics(this::startTopic, callback);
+  }
+
+  /** A member keeps its position until it joins again, so its generation does not matter. */
+  private void recordListedEnds(Consumer<Result<GroupOffsetsResponse>> callback) {
+    if (group.getMembers().findMember(request.getMember().getMemberId()).isEmpty()) {
+      callback.accept(Result.ofFailure(ErrorCode.UNKNOWN_MEMBER, "the sender is not a member"));
+      return;
+    }
+    runTopics(
+        (ends, done) ->
+            group
+                .getTopics()
+                .findTopic(ends.getTopic())
+                .ifPresentOrElse(
+                    topic ->
+                        topic.recordListedEnds(
+                            ends, result -> done.accept(result.map(_ -> topic.getRangeCount()))),
+                    () -> done.accept(Result.ofValue(0))),
+        callback);
+  }
+
+  /** {@code handler} reports the range count of one topic. */
+  private void runTopics(
+      BiConsumer<TopicOffsets, Consumer<Result<Integer>>> handler,
+      Consumer<Result<GroupOffsetsResponse>> callback) {
     FanOut.<TopicOffsets, TopicOffsets>collectValues(
         request.getTopicsList(),
         (offsets, done) ->
-            startTopic(offsets, result -> done.accept(completeTopic(offsets, result))),
+            handler.accept(offsets, result -> done.accept(completeTopic(offsets, result))),
         topics -> {
           var response = GroupOffsetsResponse.newBuilder().addAllTopics(topics);
           if (!request.hasMember()) {
@@ -96,10 +129,6 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
   private void startTopic(TopicOffsets offsets, Consumer<Result<Integer>> callback) {
     TrackedTopic topic = group.getTopics().trackTopic(offsets.getTopic());
     long commitNumber = topic.assignCommitNumber();
-    if (request.hasMember() && offsets.getInitialOffsetsCount() > 0) {
-      topic.awaitLookup(() -> commitInitialOffsets(topic, commitNumber, offsets, callback));
-      return;
-    }
     Runnable retry = () -> commitTopic(topic, commitNumber, offsets, callback);
     Runnable attempt =
         () ->
@@ -109,52 +138,42 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                 offsets,
                 result -> {
                   if (result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) && !offsets.hasTopicId()) {
-                    topic.awaitLookup(retry); // The topic may have been created again.
+                    topic.awaitState(
+                        /* needsNewLookup= */ true,
+                        retry); // The topic may have been created again.
                   } else {
                     callback.accept(result);
                   }
                 });
-    if (topic.lacksRange(offsets.getOffsetsList())) {
-      topic.awaitLookup(attempt);
-    } else {
-      topic.awaitResolution(attempt);
-    }
+    boolean mayLackRange =
+        offsets.getInitialOffsetsCount() > 0
+            || topic
+                .getState()
+                .findOpenTopic()
+                .filter(open -> !offsets.getOffsetsList().stream().allMatch(open.topic()::hasRange))
+                .isPresent();
+    topic.awaitState(mayLackRange, attempt);
   }
 
-  /** Reads the shard, because a session from another coordinator knows only its own commits. */
-  private void commitInitialOffsets(
-      TrackedTopic topic,
-      long commitNumber,
-      TopicOffsets offsets,
-      Consumer<Result<Integer>> callback) {
-    topic.checkHasOffsets(
-        Result.forwardFailure(
-            callback,
-            hasOffsets -> {
-              var selected =
-                  TopicOffsets.newBuilder()
-                      .setTopic(offsets.getTopic())
-                      .setTopicId(offsets.getTopicId())
-                      .addAllOffsets(hasOffsets ? List.of() : selectInitialOffsets(offsets));
-              commitTopic(topic, commitNumber, selected.build(), callback);
-            }));
-  }
-
-  /** Omits each range that another member would start before its end. */
-  private List<CommittedOffset> selectInitialOffsets(TopicOffsets offsets) {
-    group.removeDepartedMembers();
-    if (!group.getMembers().hasOnlyLatestSubscribers(offsets.getTopic())) {
+  /** A member with another policy must not find the end that a {@code LATEST} member has sent. */
+  private List<StartChange> createStartChanges(TopicOffsets offsets) {
+    if (!isInitialization(offsets)) {
       return List.of();
     }
-    int rangeCount =
-        group
-            .getMembers()
-            .captureLatestStarts()
-            .findInitialRangeCount(offsets.getTopic(), offsets.getTopicId())
-            .orElse(Integer.MAX_VALUE);
-    return offsets.getInitialOffsetsList().stream()
-        .filter(offset -> offset.getRangeIndex() < rangeCount)
-        .toList();
+    group.removeDepartedMembers();
+    var change =
+        StartChange.newBuilder()
+            .setCommitsRanges(
+                !request.hasMember()
+                    || group.getMembers().hasOnlyLatestSubscribers(offsets.getTopic()));
+    for (CommittedOffset offset : offsets.getInitialOffsetsList()) {
+      change
+          .addRangesBuilder()
+          .setSource(request.hasMember() ? Source.NATIVE_LATEST : Source.OBSERVED)
+          .setRangeIndex(offset.getRangeIndex())
+          .setOffset(offset.getOffset());
+    }
+    return List.of(change.build());
   }
 
   private void commitTopic(
@@ -171,19 +190,21 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                   .orElse(0)));
       return;
     }
-    Result<TrackedTopic.OpenTopic> open = topic.getOpenTopic();
+    Result<OpenTopic> open = topic.getState().toResult();
     Result<List<CommittedOffset>> result =
         open.flatMap(current -> admitOffsets(topic, commitNumber, current.topic(), offsets));
     if (result.isSuccess()) {
+      OffsetWriter writer = topic.findWriter().orElseThrow();
       if (request.hasMember()) {
-        topic.getCommitOrder().recordMemberCommit(context.getNanoTime());
+        writer.getCommitOrder().recordMemberCommit(context.getNanoTime());
       }
-      topic.commitOffsets(
-          open.getValue().session(),
+      writer.commitOffsets(
           result.getValue(),
+          createStartChanges(offsets),
           outcome -> {
             if (outcome.isSuccess()) {
               context.committedOffsetCount().add(result.getValue().size());
+              topic.checkPositions();
             }
             callback.accept(outcome.map(_ -> open.getValue().topic().partitionCount()));
           });
@@ -191,9 +212,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       callback.accept(
           Result.ofFailure(GroupErrors.toFailure(createDeletedTopicException(topic.getName()))));
     } else if (request.hasMember()
-        && !topic.isAssignable()
+        && !topic.getGate().isAssignable()
         && !group.isDiscarded()
-        && Failures.isRetryable(result.getFailure())) {
+        && Failures.isRetryable(result.getFailure())
+        && !shouldKeepAssignment(topic)) {
       // A Kafka consumer retries any other refusal before it rebalances, which would stall the
       // group.
       if (group.getMembers().usesKafkaConsumerProtocol(request.getMember().getMemberId())) {
@@ -202,7 +224,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       callback.accept(
           Result.ofFailure(
               selectWithheldTopicError(),
-              "topic %s is withheld from the group: %s"
+              "topic %s is unassignable in the group: %s"
                   .formatted(
                       Failures.quoteText(offsets.getTopic()), result.getFailure().getMessage())));
     } else {
@@ -237,35 +259,64 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         request.getSkipsAbsentRanges() && existingRanges.size() < offsets.getOffsetsCount()
             ? offsets.toBuilder().clearOffsets().addAllOffsets(existingRanges).build()
             : offsets;
+    OffsetWriter writer = topic.findWriter().orElseThrow();
     return runCheck(() -> checkTopic(description, selected))
-        .flatMap(
-            _ -> request.hasMember() ? Result.DONE : admitExternalCommit(topic, existingRanges))
         .flatMap(_ ->
-            topic.recordSubmission(commitNumber)
+            request.hasMember() || isInitialization(offsets)
+                ? Result.DONE
+                : admitExternalCommit(topic, writer, existingRanges))
+        .flatMap(_ ->
+            writer.recordSubmission(commitNumber)
                 ? Result.ofValue(selected.getOffsetsList())
                 : Result.ofFailure(
                     ErrorCode.SHARD_UNAVAILABLE,
                     "a later commit overtook this one while the topic was created again"));
   }
 
-  private Result<Empty> admitExternalCommit(TrackedTopic topic, List<CommittedOffset> offsets) {
+  private Result<Empty> admitExternalCommit(
+      TrackedTopic topic, OffsetWriter writer, List<CommittedOffset> offsets) {
     if (request.getIsFromFormerMember()
-        && (topic.awaitsEarlierMembers() || topic.startsAtFirstRecord())) {
+        && (writer.awaitsEarlierMembers() || topic.hasResetMarker())) {
       // It joins again only after a final error, and its offsets may be of the deleted topic.
       return Result.ofFailure(ErrorCode.UNKNOWN_MEMBER, "the sender is no longer a member");
     }
-    if (topic.awaitsEarlierMembers()) {
+    if (writer.awaitsEarlierMembers()) {
       return Result.ofFailure(HostedGroup.AWAITING_MEMBERS);
     }
     long nowNanos = context.getNanoTime();
     CommitTicket ticket =
         request.hasTicket() ? request.getTicket() : context.createTicket(nowNanos);
     if (context.isLocalTicket(ticket)
-        && topic.getCommitOrder().admitCommit(ticket, offsets, nowNanos)) {
+        && writer.getCommitOrder().admitCommit(ticket, offsets, nowNanos)) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
     return Result.ofFailure(CommitOrder.OVERTAKEN);
+  }
+
+  /**
+   * Returns whether the member gets a retryable refusal during an outage. Any other would make it
+   * give up ranges, and {@code auto.offset.reset=latest} would skip records where no start is
+   * stored.
+   */
+  private boolean shouldKeepAssignment(TrackedTopic topic) {
+    GroupMembers.MemberState member =
+        group.getMembers().getMember(request.getMember().getMemberId());
+    boolean mayLosePosition =
+        member.assignmentHistory == null
+            ? member.toleratesUnavailableRanges
+                && !member.needsUnmodifiedAssignment
+                && member.deletedTopics.isEmpty()
+                && !member.withheldTopics.contains(topic.getName())
+                && group.getTopics().protectsUnknownPositions()
+            : topic.getGate().getAction() == AssignmentGate.Action.PIN
+                && topic.hasUnknownPosition();
+    return mayLosePosition && topic.isShardUnavailable() && group.getStateMachine().isStable();
+  }
+
+  /** Such a commit overwrites nothing, so it needs neither an empty group nor an order. */
+  private static boolean isInitialization(TopicOffsets offsets) {
+    return offsets.getInitialOffsetsCount() > 0 && offsets.getOffsetsCount() == 0;
   }
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
@@ -319,6 +370,14 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             .exception("topic " + topic.name() + " was withheld from the member's last assignment");
       }
       checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
+    } else if (isInitialization(offsets)) {
+      if (!offsets.getInitialOffsetsList().stream()
+          .allMatch(
+              offset -> topic.hasRange(offset) && offset.hasOffset() && offset.getOffset() >= 0)) {
+        throw Errors.INVALID_REQUEST.exception(
+            "each of initial_offsets must have an offset of at least 0, and a range_index below %d"
+                .formatted(topic.partitionCount()));
+      }
     } else if (group.hasMembers()) {
       // A native reset starts without offsets. So can a Kafka deletion, if all its ranges are
       // absent.

@@ -1,351 +1,159 @@
 package io.seglog.groups.coordinator;
 
-import static java.util.Objects.requireNonNull;
-
-import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.statemachine.AssignableTopic;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopic;
-import io.seglog.protocol.message.LookupTopic;
-import io.seglog.protocol.message.Operation;
-import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.LatestStart.InitialRanges;
+import io.seglog.protocol.message.RangeStart;
+import io.seglog.protocol.message.StartChange;
 import io.seglog.protocol.message.StoredTopic;
-import io.seglog.protocol.message.TopicInfo;
-import io.seglog.protocol.message.TopicSummary;
-import io.seglog.runtime.Cancellable;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicOffsets;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One topic name that a group uses: its current id, its offset session and its availability.
+ * One topic name that a group uses. It connects the group to the name's {@link TopicResolver} and
+ * {@link AssignmentGate}, and to the {@link OffsetWriter} and {@link StartPositions} of its
+ * session.
  *
- * <p>The topic becomes assignable only once the session is open, so every earlier coordinator is
- * fenced before a member reads its start offset. A fenced session is never reopened: the members
- * that relied on it may have been replaced, so the whole group is discarded.
- *
- * <p>A Kafka consumer waits for the offsets of all its new partitions together. A topic whose shard
- * stays unavailable is therefore withheld from assignments, which lets the other topics proceed.
+ * <p>Offsets are fetched only once the session is open, so every earlier coordinator is fenced
+ * before a member reads its start offset.
  */
-final class TrackedTopic {
-  /** Estimated heap of a topic, excluding its ranges. */
-  static final int BASE_SIZE_BYTES = 2048;
-
+final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, StartPositions.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(TrackedTopic.class);
-  private static final int RANGE_SIZE_BYTES = 384;
-  private static final int FAILURES_BEFORE_WITHHOLDING = 2;
 
-  /** A report can be lost, but an assignor may also omit a range on purpose. */
-  private static final int MAX_GROWTH_REPORT_COUNT = 5;
+  private static final TopicState.Unavailable RESTORED_OUTAGE =
+      new TopicState.Unavailable(
+          Failures.create(
+              ErrorCode.SHARD_UNAVAILABLE, "the last coordinator did not reach the shard"),
+          AssignmentGate.FAILURES_UNTIL_UNASSIGNABLE,
+          null);
 
-  /**
-   * Five minutes, Kafka's default rebalance timeout. Without a limit, a member that never commits
-   * would read the whole topic after every rebalance.
-   */
-  private static final int MAX_RESTART_TICK_COUNT = 60;
-
-  /** A report can be lost, but the group may also have dropped the topic on purpose. */
-  private static final int MAX_RECREATION_REPORT_COUNT = 2;
-
-  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** One creation of the topic. */
-  record OpenTopic(AssignableTopic topic, long version, OffsetSession session) {}
+  /** What lasts as long as one offset session. */
+  private record SessionState(OffsetWriter writer, StartPositions starts, StartExpiry expiry) {}
 
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final String name;
-  private final MemoryAccount memory;
-  private final LookupWaiters waiters = new LookupWaiters();
-  private final RejoinTimer rejoinTimer;
-  private final EmptyRanges emptyRanges;
-  private @Nullable OpenTopic openTopic;
-
-  /** The topic as an earlier coordinator knew it. */
-  private @Nullable AssignableTopic restoredTopic;
-
-  /** Why the last refresh failed, or null if it succeeded. */
-  private @Nullable Failure failure;
-
-  private Cancellable retryTimer = Cancellable.NONE;
-  private CommitOrder commitOrder = new CommitOrder(null);
-
+  private final TopicResolver resolver;
+  private final AssignmentGate gate = new AssignmentGate();
+  private final InitialRangeCount initialRangeCount = new InitialRangeCount();
+  private @Nullable SessionState current;
   private long lastCommitNumber;
-
-  /** The number of the last commit that the current session has received. */
-  private long lastSubmittedNumber;
-
-  private long sessionOpenedAtNanos;
-
-  /** When the session's last successful request was submitted. */
-  private long sessionConfirmedAtNanos;
-
-  private int failedRefreshCount;
   private int unusedTickCount;
 
   /** The last range count under this name, also of a deleted topic, or 0. */
   private int lastRangeCount;
 
-  /** How often a classic leader may still be told that it has not assigned an added range. */
-  private int growthReportCount;
-
-  /** For how many more ticks with an assignable topic {@link #startsAtFirstRecord} holds. */
-  private int restartTickCount;
-
-  /** How often {@link #takeRecreationReport} may still return true. */
-  private int recreationReportCount;
-
-  /** How often a Kafka member has dropped the topic or left the group. */
-  private long departureCount;
-
-  /** How many of those departures a later write has shown to precede any deletion. */
-  private long confirmedDepartureCount;
-
-  /** The growth for which the last lookup had no capacity. */
-  private long missingBytes;
-
-  /** Whether a request that only a rebalance lets proceed was refused during this outage. */
-  private boolean isRebalanceRequired;
-
-  private boolean isInStateMachine;
-  private boolean isRefreshing;
-  private boolean isClosed;
+  /**
+   * As {@link StartPositions#hasUnknownPosition}. It is stored for a successor during an outage.
+   */
+  private boolean hasUnknownPosition;
 
   TrackedTopic(CoordinatorContext context, HostedGroup group, String name) {
     this.context = context;
     this.group = group;
     this.name = name;
-    rejoinTimer = new RejoinTimer(context, this::storeMemberPresence);
-    emptyRanges = new EmptyRanges(context.shards(), this::publishEmptyRanges);
-    memory = group.getMemory().openChild(BASE_SIZE_BYTES);
-  }
-
-  boolean isAssignable() {
-    return findDescription() != null && failedRefreshCount < FAILURES_BEFORE_WITHHOLDING;
-  }
-
-  /** Returns 0 unless the topic is withheld for lack of memory. */
-  long getMissingBytes() {
-    return failure != null && failure.equals(MemoryAccount.EXHAUSTED) ? missingBytes : 0;
-  }
-
-  boolean isAvailable() {
-    return openTopic != null && failure == null;
+    resolver =
+        new TopicResolver(
+            context.getEventLoop(), context.shards().metadata(), name, group.getMemory(), this);
   }
 
   String getName() {
     return name;
   }
 
-  /** Returns 0 unless the topic is open. */
-  int getRangeCount() {
-    return openTopic == null ? 0 : openTopic.topic().partitionCount();
+  TopicResolver getResolver() {
+    return resolver;
   }
 
-  /** Counts the ranges before the first lookup completes. */
-  void reserveMemory(int rangeCount) {
-    memory.setSizeBytes(estimateSizeBytes(rangeCount));
+  AssignmentGate getGate() {
+    return gate;
   }
 
-  boolean hasUnassignedRanges() {
-    return growthReportCount > 0 && isAssignable();
+  TopicState getState() {
+    return resolver.getState();
   }
 
-  void requestGrowthCheck() {
-    growthReportCount = MAX_GROWTH_REPORT_COUNT;
+  Optional<OffsetWriter> findWriter() {
+    return Optional.ofNullable(current).map(SessionState::writer);
   }
 
-  /** Returns whether the leader needs another report of the range count. */
-  boolean recordGrowthCheck(boolean isCountCurrent) {
-    growthReportCount = isCountCurrent ? 0 : growthReportCount - 1;
-    return !isCountCurrent;
-  }
-
-  /**
-   * Returns whether the group has taken a deleted topic of this name from its Kafka members. They
-   * have lost their positions, and {@code auto.offset.reset} could skip the new topic's records.
-   */
-  boolean startsAtFirstRecord() {
-    return restartTickCount > 0;
-  }
-
-  int getRestartTickCount() {
-    return restartTickCount;
-  }
-
-  void setRestartTickCount(int restartTickCount) {
-    this.restartTickCount = restartTickCount;
-  }
-
-  EmptyRanges getEmptyRanges() {
-    return emptyRanges;
-  }
-
-  void countRestartTick() {
-    if (isAssignable()) {
-      emptyRanges.countTick(MAX_RESTART_TICK_COUNT);
-    }
-    if (restartTickCount > 0 && isAssignable() && --restartTickCount == 0) {
-      storeRestartMark(0);
-    }
-  }
-
-  boolean awaitsRecreation() {
-    return recreationReportCount > 0 && openTopic == null;
-  }
-
-  /** Returns whether to report that the topic, to which no member subscribes, exists again. */
-  boolean takeRecreationReport() {
-    if (recreationReportCount == 0 || !isAssignable()) {
-      return false;
-    }
-    recreationReportCount--;
-    return true;
-  }
-
-  /**
-   * Counts a Kafka member that has stopped reading the topic as a reader until the shard shows that
-   * the topic outlived it. A member can learn of a deletion before the coordinator does.
-   */
-  void recordDeparture() {
-    if (openTopic != null) {
-      departureCount++;
-      refreshTopic();
-    }
-  }
-
-  Optional<TopicSummary> findSummary() {
-    return Optional.ofNullable(findDescription())
-        .map(topic ->
-            KnownTopics.createSummary(name, topic.topicId().toKey(), topic.partitionCount()));
+  Optional<OffsetSession> findSession() {
+    return findWriter().map(OffsetWriter::getSession);
   }
 
   boolean isAbsent() {
-    return failure != null && failure.getCode() == ErrorCode.UNKNOWN_TOPIC;
+    return getState() instanceof TopicState.Absent;
   }
 
   boolean isShardUnavailable() {
-    return failure != null
-        && Failures.isRetryable(failure)
-        && !failure.equals(MemoryAccount.EXHAUSTED);
+    return getState().isShardUnavailable();
   }
 
-  /**
-   * Returns whether the shard is unavailable, and a member may have a position for which no offset
-   * is stored.
-   */
+  /** Returns 0 unless the topic is known to exist. */
+  int getRangeCount() {
+    return gate.findTopic().map(AssignableTopic::partitionCount).orElse(0);
+  }
+
+  boolean hasUnknownPosition() {
+    return hasUnknownPosition;
+  }
+
+  /** Returns whether the shard is unavailable, and may lack the offset of an assigned range. */
   boolean hasUncommittableRange() {
     return isShardUnavailable()
-        && (openTopic == null
-            ? restoredTopic != null
-            : openTopic.session().getCommittedRangeCount() < getRangeCount());
+        && findSession().map(OffsetSession::getCommittedRangeCount).orElse(0) < getRangeCount();
+  }
+
+  boolean hasResetMarker() {
+    return findSession().filter(session -> session.getStarts().hasResetMarker()).isPresent();
+  }
+
+  /** Returns whether a Kafka member could get a start instead of an offset. */
+  boolean hasKafkaStarts() {
+    return hasResetMarker()
+        || findSession().filter(OffsetSession::hasUncommittedStarts).isPresent();
   }
 
   void requireRebalance() {
-    if (isShardUnavailable() && !isRebalanceRequired && !isClosed) {
-      isRebalanceRequired = true;
+    if (gate.requireRebalance()) {
       updateStateMachine();
     }
   }
 
-  boolean isRebalanceRequired() {
-    return isRebalanceRequired && isShardUnavailable();
-  }
-
-  boolean isLoading() {
-    return openTopic == null && failure == null;
-  }
-
-  /**
-   * Runs {@code callback} once {@link #getOpenTopic} has a result, in call order. It does not wait
-   * for a shard that is known to be unavailable.
-   */
-  void awaitResolution(Runnable callback) {
-    addWaiter(callback, /* needsNewLookup= */ false);
-  }
-
-  /** As {@link #awaitResolution}, but the result reflects every earlier change of the topic. */
-  void awaitLookup(Runnable callback) {
-    addWaiter(callback, /* needsNewLookup= */ true);
+  /** As {@link TopicResolver#awaitState}. */
+  void awaitState(boolean needsNewLookup, Runnable callback) {
+    unusedTickCount = 0;
+    resolver.awaitState(needsNewLookup, callback);
   }
 
   /**
-   * Succeeds once no commit that was submitted before can take effect any more. It fails at once
-   * for a shard that is known to be unavailable: a Kafka member's heartbeats queue behind its
-   * fetch.
+   * Succeeds once no commit that this or an earlier coordinator has admitted can take effect any
+   * more. It fails at once for a shard that is known to be unavailable: a Kafka member's heartbeats
+   * queue behind its fetch.
    */
   void awaitCommits(Consumer<Result<Empty>> callback) {
-    if (isShardUnavailable()) {
+    if (getState() instanceof TopicState.Loading) {
+      resolver.awaitState(/* needsNewLookup= */ false, () -> awaitCommits(callback));
+    } else if (isShardUnavailable() || (current == null && gate.findTopic().isPresent())) {
       requireRebalance(); // A new owner waits for the offsets of all its ranges together.
-      callback.accept(Result.ofFailure(requireNonNull(failure)));
-    } else if (openTopic != null && openTopic.session().hasPendingCommits()) {
-      commitOffsets(openTopic.session(), List.of(), callback);
+      callback.accept(getState().toResult().flatMap(_ -> Result.DONE));
+    } else if (current != null) {
+      current.writer().awaitWrites(callback);
     } else {
       callback.accept(Result.DONE);
     }
-  }
-
-  /**
-   * Reports whether the shard has an offset. False stays valid until {@code callback} returns: no
-   * commit is in flight.
-   */
-  void checkHasOffsets(Consumer<Result<Boolean>> callback) {
-    if (failure != null) {
-      callback.accept(Result.ofFailure(failure));
-      return;
-    }
-    OffsetSession session = requireNonNull(openTopic).session();
-    long submittedNumber = lastSubmittedNumber;
-    Consumer<List<CommittedOffset>> checkOffsets =
-        offsets -> {
-          boolean hasOffsets = offsets.stream().anyMatch(offset -> offset.getOffset() >= 0);
-          callback.accept(
-              hasOffsets || submittedNumber == lastSubmittedNumber
-                  ? Result.ofValue(hasOffsets)
-                  : Result.ofFailure(
-                      ErrorCode.COORDINATOR_LOADING, "the topic's first commit is in flight"));
-        };
-    awaitCommits(
-        Result.forwardFailure(
-            callback,
-            _ ->
-                session.fetchOffsets(
-                    Result.forwardFailure(
-                        callback, stored -> checkOffsets.accept(stored.getOffsetsList())))));
-  }
-
-  /** Returns whether the shard has shown that the session was valid at {@code nanoTime}. */
-  boolean wasSessionValidAt(long nanoTime) {
-    return openTopic != null
-        && nanoTime - sessionOpenedAtNanos > 0
-        && sessionConfirmedAtNanos - nanoTime >= 0;
-  }
-
-  /** Completes the session's writes, and discards the group if the session is fenced. */
-  void flushSession(Runnable callback) {
-    if (openTopic == null) {
-      callback.run();
-    } else {
-      storeMemberPresence();
-      confirmSession(openTopic, _ -> callback.run());
-    }
-  }
-
-  /** Returns whether the last lookup found the topic without the range of an offset. */
-  boolean lacksRange(List<CommittedOffset> offsets) {
-    return openTopic != null && !offsets.stream().allMatch(openTopic.topic()::hasRange);
   }
 
   /** Numbers the commits in their order of arrival. */
@@ -353,333 +161,267 @@ final class TrackedTopic {
     return ++lastCommitNumber;
   }
 
-  /** Records a submission, or returns false if the session has received a later commit. */
-  boolean recordSubmission(long commitNumber) {
-    lastSubmittedNumber = Math.max(lastSubmittedNumber, commitNumber);
-    return lastSubmittedNumber == commitNumber;
+  /** As {@link StartPositions#recordAssignment}. */
+  void recordAssignment(List<Integer> rangeIndexes) {
+    if (current != null) {
+      current.starts().recordAssignment(rangeIndexes, getRangeCount());
+      gate.setAwaitsRecreation(false);
+      checkPositions();
+    }
   }
 
-  Result<OpenTopic> getOpenTopic() {
-    return failure == null ? Result.ofValue(requireNonNull(openTopic)) : Result.ofFailure(failure);
+  /** As {@link StartPositions#updateReaders}. */
+  void updateReaders() {
+    if (current != null) {
+      current.starts().updateReaders(getRangeCount());
+      checkPositions();
+    }
   }
 
-  Optional<OffsetSession> findSession() {
-    return Optional.ofNullable(openTopic).map(OpenTopic::session);
+  /** As {@link StartPositions#recordListedEnds}. It reports when they are stored. */
+  void recordListedEnds(TopicOffsets ends, Consumer<Result<Empty>> callback) {
+    if (current != null && isCurrentTopic(ends.getTopicId())) {
+      current.starts().recordListedEnds(ends.getStartsList());
+    }
+    if (current != null && getState() instanceof TopicState.Open) {
+      current
+          .writer()
+          .awaitWrites(result -> {
+            checkPositions();
+            callback.accept(result);
+          });
+    } else {
+      callback.accept(getState().toResult().flatMap(_ -> Result.DONE));
+    }
   }
 
-  boolean awaitsEarlierMembers() {
-    return rejoinTimer.isRunning();
+  /** Stores which ranges existed when a native {@code LATEST} member started. */
+  void recordInitialRanges(InitialRanges ranges) {
+    initialRangeCount.addReport(ranges);
+    storeInitialRangeCount();
   }
 
-  CommitOrder getCommitOrder() {
-    return commitOrder;
+  /** As {@link StartPositions#selectStarts}. */
+  Optional<List<RangeStart>> selectStarts(TopicOffsets offsets) {
+    checkPositions();
+    return Optional.ofNullable(current)
+        .filter(_ -> isCurrentTopic(offsets.getTopicId()))
+        .map(state -> state.starts().selectStarts(offsets.getStartsList()));
   }
 
-  /** Stores whether the group may have members, for the next coordinator. */
   void storeMemberPresence() {
-    if (openTopic != null) {
-      boolean mayHaveMembers = group.isActive() || awaitsEarlierMembers();
-      openTopic.session().setHasMembers(mayHaveMembers);
-      if (!mayHaveMembers && failure == null) {
-        emptyRanges.recordEmptyGroup();
-      }
+    findWriter().ifPresent(OffsetWriter::storeMemberPresence);
+    if (!group.isActive()) {
+      initialRangeCount.clearReports();
+    }
+  }
+
+  /** Call this after a write that may have stored an offset or a start. */
+  void checkPositions() {
+    if (current != null
+        && current.starts().hasUnknownPosition(getRangeCount()) != hasUnknownPosition) {
+      hasUnknownPosition = !hasUnknownPosition;
+      group.onStateChange();
     }
   }
 
   /** Returns for how many consecutive ticks the topic has been unused. */
-  int countUnusedTicks(boolean isSubscribed) {
-    unusedTickCount = isSubscribed ? 0 : unusedTickCount + 1;
+  int countTick(boolean isUsed) {
+    if (current != null && getState() instanceof TopicState.Open) {
+      current.expiry().countTick();
+    }
+    unusedTickCount = isUsed ? 0 : unusedTickCount + 1;
     return unusedTickCount;
   }
 
-  /** Commits through {@code session}, and reacts to what a failure reveals. */
-  void commitOffsets(
-      OffsetSession session, List<CommittedOffset> offsets, Consumer<Result<Empty>> callback) {
-    long earlierDepartureCount = departureCount;
-    long submittedAtNanos = context.getNanoTime();
-    session.commitOffsets(
-        offsets,
-        result -> {
-          if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
-            if (!isClosed) {
-              context.fencedGroupCount().increment();
-              group.discardGroup();
-            }
-            // The router retries, so an attempt before the new epoch may have taken effect.
-            callback.accept(
-                Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, HostedGroup.DISCARDED.getMessage()));
-            return;
-          }
-          if (result.isFailure()) {
-            refreshTopic();
-          } else {
-            sessionConfirmedAtNanos = submittedAtNanos;
-            if (confirmedDepartureCount < earlierDepartureCount) {
-              confirmedDepartureCount = earlierDepartureCount;
-            }
-          }
-          callback.accept(result);
-        });
-  }
-
-  /** Detects creation, deletion, added ranges, a shard outage and another coordinator. */
-  void refreshTopic() {
-    if (isRefreshing || isClosed) {
-      return;
-    }
-    isRefreshing = true;
-    retryTimer.cancel();
-    waiters.beginLookup();
-    Consumer<Result<OpenTopic>> callback = this::completeRefresh;
-    var lookup = LookupTopic.newBuilder().setName(name);
-    if (openTopic != null) {
-      lookup.setTopicId(openTopic.topic().topicId().toKey());
-      // The first Kafka member may join later, and a known version returns no routes.
-      if (emptyRanges.getRangeCount() >= getRangeCount() || !needsEmptyRanges(openTopic)) {
-        lookup.setKnownVersion(openTopic.version());
-      }
-    }
-    context
-        .shards()
-        .metadata()
-        .submitOperation(
-            Operation.newBuilder().setLookupTopic(lookup).build(),
-            ShardAccess.TIMEOUT_NANOS,
-            Result.forwardFailure(callback, result -> handleLookup(result, callback)));
+  /** Returns what a successor cannot read from the topic's shard while that is down. */
+  StoredTopic toStoredTopic() {
+    var stored =
+        StoredTopic.newBuilder()
+            .setIsWithheld(gate.getAction() == AssignmentGate.Action.REVOKE)
+            .setAwaitsRecreation(gate.hasRecreationReport())
+            .setHasUnknownPosition(hasUnknownPosition);
+    stored.getSummaryBuilder().setName(name);
+    gate.findTopic()
+        .ifPresent(topic ->
+            stored
+                .getSummaryBuilder()
+                .setTopicId(topic.topicId().toKey())
+                .setRangeCount(topic.partitionCount()));
+    return stored.build();
   }
 
   /** Call this before the first lookup completes. */
   void restoreTopic(StoredTopic stored) {
-    TopicSummary summary = stored.getSummary();
-    if (summary.hasTopicId()) {
-      restoredTopic =
-          new AssignableTopic(name, TopicId.fromKey(summary.getTopicId()), summary.getRangeCount());
-      lastRangeCount = summary.getRangeCount();
+    gate.setAwaitsRecreation(stored.getAwaitsRecreation());
+    if (stored.getSummary().hasTopicId()) {
+      hasUnknownPosition = stored.getHasUnknownPosition();
+      lastRangeCount = stored.getSummary().getRangeCount();
+      resolver.reserveMemory(lastRangeCount);
+      if (stored.getIsWithheld()) {
+        resolver.restoreOutage(RESTORED_OUTAGE);
+      }
+      TopicId topicId = TopicId.fromKey(stored.getSummary().getTopicId());
+      gate.restoreTopic(new AssignableTopic(name, topicId, lastRangeCount), getState());
+      gate.requestGrowthCheck();
+      updateStateMachine();
     }
-    failedRefreshCount = stored.getIsWithheld() ? FAILURES_BEFORE_WITHHOLDING : 0;
-    recreationReportCount = stored.getAwaitsRecreation() ? MAX_RECREATION_REPORT_COUNT : 0;
-    updateStateMachine();
-  }
-
-  Optional<StoredTopic> findStoredTopic() {
-    Optional<TopicSummary> summary = findSummary();
-    return summary.isEmpty() && !awaitsRecreation()
-        ? Optional.empty()
-        : Optional.of(
-            StoredTopic.newBuilder()
-                .setSummary(summary.orElse(TopicSummary.newBuilder().setName(name).build()))
-                .setIsWithheld(!isInStateMachine)
-                .setAwaitsRecreation(awaitsRecreation())
-                .build());
-  }
-
-  private @Nullable AssignableTopic findDescription() {
-    return openTopic == null ? restoredTopic : openTopic.topic();
   }
 
   /** Closes a topic that no member reads, so that no later session waits for members. */
   void closeAsUnused() {
-    if (openTopic != null) {
-      openTopic.session().setHasMembers(awaitsEarlierMembers());
+    if (current != null) {
+      current.starts().clearStarts();
+      current.writer().getSession().setHasMembers(current.writer().awaitsEarlierMembers());
     }
     close();
   }
 
   void close() {
-    isClosed = true;
-    failure = HostedGroup.DISCARDED;
-    retryTimer.cancel();
     closeSession();
-    memory.close();
-    waiters.completeLookup(Result.ofFailure(failure));
+    gate.updateState(new TopicState.Closed());
+    resolver.close();
   }
 
-  private void handleLookup(OperationResult lookup, Consumer<Result<OpenTopic>> callback) {
-    if (isClosed) {
-      return;
-    }
-    if (!lookup.hasTopic()) {
-      confirmSession(requireNonNull(openTopic), callback);
-      return;
-    }
-    TopicInfo info = lookup.getTopic();
-    var topic =
-        new AssignableTopic(name, TopicId.fromKey(info.getTopicId()), info.getRoutesCount());
-    long sizeBytes = estimateSizeBytes(topic.partitionCount());
-    if (!memory.hasCapacity(sizeBytes - memory.getTotalBytes())) {
-      missingBytes = sizeBytes - memory.getTotalBytes();
-      callback.accept(Result.ofFailure(MemoryAccount.EXHAUSTED));
-      return;
-    }
-    memory.setSizeBytes(sizeBytes);
-    long version = info.getVersion();
-    Consumer<Result<OpenTopic>> completion =
-        result -> {
-          if (result.isSuccess() && !isClosed) {
-            emptyRanges.updateRoutes(info, needsEmptyRanges(result.getValue()));
-          }
-          callback.accept(result);
-        };
-    if (openTopic != null && openTopic.topic().topicId().equals(topic.topicId())) {
-      confirmSession(new OpenTopic(topic, version, openTopic.session()), completion);
-    } else {
-      group.openSession(
-          GroupTopic.newBuilder().setGroup(group.getName()).setTopicId(info.getTopicId()).build(),
-          result ->
-              completion.accept(result.map(session -> new OpenTopic(topic, version, session))));
-    }
+  @Override
+  public void openSession(TopicKey topicId, Consumer<Result<OffsetSession>> callback) {
+    group.openSession(
+        GroupTopic.newBuilder().setGroup(group.getName()).setTopicId(topicId).build(), callback);
   }
 
-  private void publishEmptyRanges() {
-    storeMemberPresence(); // A range may have received its first records after the last member
-    // left.
+  @Override
+  public void confirmSession(Consumer<Result<Empty>> callback) {
+    findWriter().orElseThrow().confirmSession(callback);
   }
 
-  private boolean needsEmptyRanges(OpenTopic current) {
-    return current.session().getCommittedRangeCount() < current.topic().partitionCount()
-        && group.getMembers().hasKafkaMember();
-  }
-
-  static long estimateSizeBytes(int rangeCount) {
-    return BASE_SIZE_BYTES + (long) RANGE_SIZE_BYTES * rangeCount;
-  }
-
-  private void confirmSession(OpenTopic topic, Consumer<Result<OpenTopic>> callback) {
-    commitOffsets(topic.session(), List.of(), result -> callback.accept(result.map(_ -> topic)));
-  }
-
-  private void completeRefresh(Result<OpenTopic> result) {
-    isRefreshing = false;
-    if (isClosed) {
-      if (result.isSuccess()) {
-        result.getValue().session().close();
-      }
-      return;
-    }
-    if (result.isSuccess()) {
-      recordSuccess(result.getValue());
-    } else {
-      recordFailure(result.getFailure());
-    }
-    updateStateMachine();
-    waiters.completeLookup(result);
-    if (!waiters.isEmpty()) {
-      refreshTopic();
-    }
-  }
-
-  private void updateStateMachine() {
-    if (isInStateMachine && defersRevocation()) {
-      group.getStateMachine().pinTopic(requireNonNull(findDescription()));
-      return;
-    }
-    isInStateMachine = isAssignable();
-    group.getStateMachine().setTopic(name, isInStateMachine ? findDescription() : null);
-  }
-
-  /** As {@link GroupTopics#defersWithholding}, for KIP-848, which revokes each topic by itself. */
-  private boolean defersRevocation() {
-    return hasUncommittableRange()
-        && !isRebalanceRequired
-        && group.getMembers().usesOnlyKafkaConsumerProtocol();
-  }
-
-  private void recordSuccess(OpenTopic current) {
-    if (lastRangeCount > 0 && current.topic().partitionCount() > lastRangeCount) {
-      group.getClassicMembership().requestMetadataRefresh();
-    }
-    lastRangeCount = current.topic().partitionCount();
-    if (restoredTopic != null && restoredTopic.topicId().equals(current.topic().topicId())) {
-      restoredTopic = null;
-    }
-    if (openTopic == null || !openTopic.session().equals(current.session())) {
+  @Override
+  public void onLookup(TopicState previous) {
+    TopicState state = getState();
+    StoredTopic stored = toStoredTopic();
+    if (gate.findTopic().isPresent()
+        && (isAbsent()
+            || (state instanceof TopicState.Open(OpenTopic open)
+                && !isCurrentTopic(open.topic().topicId().toKey())))) {
       closeDeletedTopic();
-      adoptSession(current.session());
     }
-    // A newly opened topic counts as grown: a classic leader may know any earlier range count of
-    // its name, also that of a deleted topic.
-    if (current.topic().partitionCount() > getRangeCount()) {
-      requestGrowthCheck();
+    gate.updateState(state);
+    if (current != null && (previous.getFailureCount() > 0 || state.getFailureCount() > 0)) {
+      current.starts().recordOutage();
     }
-    openTopic = current;
-    failure = null;
-    failedRefreshCount = 0;
-    isRebalanceRequired = false;
-    storeMemberPresence();
-  }
-
-  private void adoptSession(OffsetSession session) {
-    commitOrder = context.commitOrders().takeOrder(name, session, context.getNanoTime());
-    lastSubmittedNumber = 0;
-    sessionOpenedAtNanos = context.getNanoTime();
-    sessionConfirmedAtNanos = sessionOpenedAtNanos;
-    if (session.hasMembers() && !session.continuesMembership()) {
-      rejoinTimer.start(context.rejoinTimeoutNanos());
-    }
-  }
-
-  private void recordFailure(Failure cause) {
-    failure = cause;
-    if (cause.getCode() == ErrorCode.UNKNOWN_TOPIC) {
-      closeDeletedTopic();
-      return;
-    }
-    if (Failures.isRetryable(cause)) {
-      retryTimer = context.getEventLoop().schedule(RETRY_DELAY_NANOS, this::refreshTopic);
-    }
-    if (++failedRefreshCount == FAILURES_BEFORE_WITHHOLDING) {
-      emptyRanges.recordWithholding();
+    if (state instanceof TopicState.Open(OpenTopic open)) {
+      recordOpenTopic(open);
+    } else if (state.getFailureCount() == AssignmentGate.FAILURES_UNTIL_UNASSIGNABLE) {
       context.withheldTopicCount().increment();
       LOG.warn(
-          "topic {} is withheld from group {}: {}",
+          "topic {} is unassignable in group {}: {}",
           Failures.quoteText(name),
           Failures.quoteText(group.getName()),
-          Failures.formatFailure(cause));
+          Failures.formatFailure(state.toResult().getFailure()));
+    }
+    updateStateMachine();
+    if (!toStoredTopic().equals(stored)) {
+      group.onStateChange();
+    }
+  }
+
+  @Override
+  public boolean isGroupActive() {
+    return group.isActive();
+  }
+
+  @Override
+  public void onFenced() {
+    if (!(getState() instanceof TopicState.Closed)) {
+      context.fencedGroupCount().increment();
+      group.discardGroup();
+    }
+  }
+
+  @Override
+  public void onWriteFailure() {
+    resolver.refreshTopic();
+  }
+
+  @Override
+  public boolean hasKafkaReader() {
+    return group.getMembers().hasKafkaReader(name);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return context.getNanoTime();
+  }
+
+  @Override
+  public long getBrokerChangeNanos() {
+    return context.brokerChangeNanos().get();
+  }
+
+  private boolean isCurrentTopic(TopicKey topicId) {
+    return gate.findTopic().filter(topic -> topic.topicId().toKey().equals(topicId)).isPresent();
+  }
+
+  private void recordOpenTopic(OpenTopic open) {
+    if (lastRangeCount > 0 && open.getRangeCount() > lastRangeCount) {
+      group.getClassicMembership().requestMetadataRefresh();
+    }
+    lastRangeCount = open.getRangeCount();
+    if (current == null) {
+      OffsetSession session = open.session();
+      CommitOrder order = context.commitOrders().takeOrder(name, session, getNanoTime());
+      var writer = new OffsetWriter(context.shards().environment(), session, order, this);
+      if (session.hasMembers() && !session.continuesMembership()) {
+        writer.startRejoinTimer(context.rejoinTimeoutNanos());
+      }
+      current =
+          new SessionState(
+              writer,
+              new StartPositions(open, context.rejoinTimeoutNanos(), this),
+              new StartExpiry(session, context.shards()::readEndOffset));
+      initialRangeCount.beginSession();
+    }
+    storeMemberPresence();
+    storeInitialRangeCount();
+    updateReaders();
+  }
+
+  private void storeInitialRangeCount() {
+    findSession()
+        .filter(session -> session.getCommittedRangeCount() == 0)
+        .ifPresent(session ->
+            initialRangeCount
+                .takeLoweredCount(session.getWriter().getKey().getTopicId())
+                .ifPresent(count ->
+                    session.changeStarts(
+                        StartChange.newBuilder().setMaxInitialRangeCount(count).build())));
+  }
+
+  /** KIP-848 revokes each topic by itself, so only this one's positions are at risk. */
+  private void updateStateMachine() {
+    boolean defersRevocation =
+        hasUncommittableRange() && group.getMembers().usesOnlyKafkaConsumerProtocol();
+    switch (gate.updateAction(defersRevocation)) {
+      case ASSIGN -> group.getStateMachine().setTopic(name, gate.findTopic().orElseThrow());
+      case PIN -> group.getStateMachine().pinTopic(gate.findTopic().orElseThrow());
+      case REVOKE -> group.getStateMachine().setTopic(name, null);
     }
   }
 
   private void closeDeletedTopic() {
-    if (findDescription() != null) {
-      restoredTopic = null;
-      group.getMembers().recordDeletedTopic(name);
-      if (hasKafkaReader()) {
-        storeRestartMark(MAX_RESTART_TICK_COUNT);
-      }
-      confirmedDepartureCount = departureCount;
+    group.getMembers().recordDeletedTopic(name);
+    if (hasKafkaReader() || (current != null && current.starts().mayHaveReaders())) {
+      gate.setAwaitsRecreation(true);
     }
+    hasUnknownPosition = false;
     closeSession();
   }
 
-  private boolean hasKafkaReader() {
-    return departureCount > confirmedDepartureCount || group.getMembers().hasKafkaReader(name);
-  }
-
-  private void storeRestartMark(int tickCount) {
-    restartTickCount = tickCount;
-    recreationReportCount = tickCount == 0 ? 0 : MAX_RECREATION_REPORT_COUNT;
-    context.restartMarkCache().storeMarks(group.getName(), Map.of(name, tickCount));
-  }
-
   private void closeSession() {
-    rejoinTimer.cancel();
-    if (openTopic != null) {
-      context.commitOrders().storeOrder(name, openTopic.session(), commitOrder);
-      openTopic.session().close();
-      openTopic = null;
-    }
-  }
-
-  private void addWaiter(Runnable callback, boolean needsNewLookup) {
-    unusedTickCount = 0;
-    boolean isResolved =
-        failure == null
-            ? openTopic != null && waiters.isEmpty() && !needsNewLookup
-            : Failures.isRetryable(failure);
-    if (isClosed || isResolved) {
-      callback.run();
-    } else {
-      waiters.addWaiter(callback, needsNewLookup);
-      refreshTopic();
+    if (current != null) {
+      OffsetWriter writer = current.writer();
+      context.commitOrders().storeOrder(name, writer.getSession(), writer.getCommitOrder());
+      writer.close();
+      current = null;
     }
   }
 }

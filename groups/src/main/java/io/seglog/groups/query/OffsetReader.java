@@ -99,7 +99,8 @@ public record OffsetReader(
   private static Result<TopicOffsets> reserveMemory(
       MemoryBudget.Reservation reservation, TopicOffsets offsets) {
     long heapBytes =
-        2L * offsets.getSerializedSize() + (long) HEAP_BYTES_PER_OFFSET * offsets.getOffsetsCount();
+        2L * offsets.getSerializedSize()
+            + (long) HEAP_BYTES_PER_OFFSET * (offsets.getOffsetsCount() + offsets.getStartsCount());
     return heapBytes <= MAX_UNCOUNTED_TOPIC_BYTES || reservation.tryGrow(heapBytes)
         ? Result.ofValue(offsets)
         : Result.ofFailure(ErrorCode.OVERLOADED, "request.memory.bytes is exhausted");
@@ -137,7 +138,11 @@ public record OffsetReader(
   }
 
   private static TopicOffsets createResponse(TopicInfo topic, GroupOffsets stored) {
-    return TopicOffsets.newBuilder()
+    var response = TopicOffsets.newBuilder().addAllStarts(stored.getStarts().getRangesList());
+    if (stored.getStarts().hasInitialRangeCount()) {
+      response.setInitialRangeCount(stored.getStarts().getInitialRangeCount());
+    }
+    return response
         .setTopic(topic.getName())
         .setTopicId(topic.getTopicId())
         .setRangeCount(topic.getRoutesCount())

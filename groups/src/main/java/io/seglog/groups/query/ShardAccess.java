@@ -3,9 +3,12 @@ package io.seglog.groups.query;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.admin.Listing;
 import io.seglog.metadata.admin.TopicAdmin;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.ListSegments;
@@ -96,6 +99,15 @@ public record ShardAccess(
             .build(),
         TIMEOUT_NANOS,
         result -> callback.accept(result.map(OperationResult::getSegmentPage)));
+  }
+
+  /** Asks the leader of {@code range} for its end offset. */
+  public void readEndOffset(RangeId range, Consumer<Result<Long>> callback) {
+    topicAdmin.findOffset(
+        range.toKey(),
+        ClientMethods.LATEST_TIMESTAMP,
+        TIMEOUT_NANOS,
+        result -> callback.accept(result.map(FindOffsetResponse::getOffset)));
   }
 
   static List<String> describeGaps(Listing<?> listing) {

@@ -136,9 +136,14 @@ public final class GroupStateMachine {
     shard.onMetadataUpdate(image.emptyDelta(), image);
   }
 
+  /** Returns whether a group of either type has members, and none of them is rebalancing. */
+  public boolean isStable() {
+    return hasClassicState(ClassicGroupState.STABLE);
+  }
+
   /** Checks the type too, because the consumer type has a state of the same name. */
   public boolean isStableClassicGroup() {
-    return hasClassicState(ClassicGroupState.STABLE)
+    return isStable()
         && findListing().orElseThrow().groupType().equals(Group.GroupType.CLASSIC.toString());
   }
 

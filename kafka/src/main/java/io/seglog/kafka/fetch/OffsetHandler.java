@@ -9,6 +9,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.kafka.group.StartRecorder;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -53,7 +54,12 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
     FanOut.<ListOffsetsTopic, ListOffsetsTopicResponse>collectValues(
         call.getRequest().topics(),
         (topic, done) -> listTopicOffsets(topic, call.getConnection(), done),
-        topics -> call.sendResponse(new ListOffsetsResponseData().setTopics(topics)));
+        topics ->
+            StartRecorder.getRecorder(call.getConnection())
+                .recordEnds(
+                    call.getRequest(),
+                    topics,
+                    () -> call.sendResponse(new ListOffsetsResponseData().setTopics(topics))));
   }
 
   private void listTopicOffsets(

@@ -93,7 +93,11 @@ public record GroupApis(
             dispatchCall(
                 call,
                 new OffsetFetchHandler(
-                        groups, call.getConnection().getProfile(), call.getReservation())
+                        groups,
+                        call.getConnection().getProfile(),
+                        call.getReservation(),
+                        StartRecorder.getRecorder(call.getConnection())
+                            .createFetchListener(call, groups, connectionLoop))
                     ::fetchOffsets));
     var admin = new GroupAdminHandler(groups);
     registerApi(
@@ -355,6 +359,7 @@ public record GroupApis(
 
   private <R extends AbstractRequest> void dispatchCall(
       KafkaCall<R> call, BiConsumer<R, Consumer<Result<ApiMessage>>> handler) {
+    StartRecorder.getRecorder(call.getConnection()).recordMember(call);
     CommitBarrier barrier = call.getConnection().getState(CommitBarrier.class, CommitBarrier::new);
     if (call.getRequest() instanceof OffsetCommitRequest) {
       barrier.beginCommit();

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.RangeStart;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.limits.MemoryBudget;
 import java.util.ArrayList;
@@ -32,7 +33,16 @@ import org.jspecify.annotations.Nullable;
 
 /** OffsetFetch. */
 record OffsetFetchHandler(
-    GroupService groups, ClientProfile profile, MemoryBudget.Reservation reservation) {
+    GroupService groups,
+    ClientProfile profile,
+    MemoryBudget.Reservation reservation,
+    Listener listener) {
+  interface Listener {
+    /** {@code offsets} includes the starts that the client gets. */
+    void onFetch(
+        String group, Map<String, Set<Integer>> partitionsByTopic, GroupOffsetsResponse offsets);
+  }
+
   /** A partition of the response, while it is built and encoded. */
   private static final int HEAP_BYTES_PER_PARTITION = 128;
 
@@ -123,14 +133,6 @@ record OffsetFetchHandler(
       String group,
       Map<String, Set<Integer>> partitionsByTopic,
       Consumer<Result<GroupOffsetsResponse>> callback) {
-    Consumer<Result<GroupOffsetsResponse>> addDefaults =
-        Result.forwardFailure(
-            callback,
-            offsets ->
-                groups.addDefaultOffsets(
-                    offsets,
-                    partitionsByTopic,
-                    completed -> callback.accept(Result.ofValue(completed))));
     if (group.isEmpty()) {
       var response = GroupOffsetsResponse.newBuilder();
       partitionsByTopic.keySet().forEach(name -> response.addTopicsBuilder().setTopic(name));
@@ -141,8 +143,41 @@ record OffsetFetchHandler(
               .setGroup(group)
               .addAllTopics(partitionsByTopic.keySet())
               .build(),
-          result -> addDefaults.accept(result.flatMap(this::reserveMemory)));
+          result -> {
+            Result<GroupOffsetsResponse> offsets =
+                result
+                    .map(stored -> addStarts(stored, partitionsByTopic))
+                    .flatMap(this::reserveMemory);
+            if (offsets.isSuccess()) {
+              listener.onFetch(group, partitionsByTopic, offsets.getValue());
+            }
+            callback.accept(offsets);
+          });
     }
+  }
+
+  /**
+   * Gives each requested partition without an offset its lowest start that is for Kafka members.
+   */
+  private static GroupOffsetsResponse addStarts(
+      GroupOffsetsResponse offsets, Map<String, Set<Integer>> partitionsByTopic) {
+    GroupOffsetsResponse.Builder response = offsets.toBuilder();
+    for (TopicOffsets.Builder topic : response.getTopicsBuilderList()) {
+      Set<Integer> requestedIndexes = partitionsByTopic.getOrDefault(topic.getTopic(), Set.of());
+      var startsByIndex = new TreeMap<Integer, Long>();
+      for (RangeStart start : topic.getStartsList()) {
+        if (start.getSource() != RangeStart.Source.NATIVE_LATEST
+            && requestedIndexes.contains(start.getRangeIndex())) {
+          startsByIndex.merge(start.getRangeIndex(), start.getOffset(), Math::min);
+        }
+      }
+      // Only a range without an offset, or with a negative one, has a start. The later entry
+      // applies.
+      startsByIndex.forEach((index, offset) ->
+          topic.addOffsets(CommittedOffset.newBuilder().setRangeIndex(index).setOffset(offset)));
+      topic.clearStarts();
+    }
+    return response.build();
   }
 
   /** Any broker can forward the retry, and librdkafka makes none after {@code NOT_COORDINATOR}. */

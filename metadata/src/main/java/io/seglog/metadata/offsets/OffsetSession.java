@@ -213,9 +213,12 @@ public final class OffsetSession {
 
   /** Returns whether each of the first {@code rangeCount} ranges has an offset or a Kafka start. */
   public boolean hasAllPositions(int rangeCount) {
-    BitSet ranges = starts.copyKafkaRanges();
-    ranges.or(committedRanges);
-    return ranges.nextClearBit(0) >= rangeCount;
+    return starts.hasResetMarker() || starts.coversOtherRanges(committedRanges, rangeCount);
+  }
+
+  /** Returns whether a range without an offset has an {@code OBSERVED} start. */
+  public boolean hasUncommittedStarts() {
+    return starts.hasStartOutside(committedRanges);
   }
 
   /** Sends {@code change} with the next request, and with each later one until it is stored. */

@@ -39,8 +39,16 @@ public final class SessionStarts {
     return !observedRanges.isEmpty();
   }
 
-  BitSet copyKafkaRanges() {
-    return (BitSet) observedRanges.clone();
+  boolean coversOtherRanges(BitSet committedRanges, int rangeCount) {
+    int index = committedRanges.nextClearBit(0);
+    while (index < rangeCount && observedRanges.get(index)) {
+      index = committedRanges.nextClearBit(index + 1);
+    }
+    return index >= rangeCount;
+  }
+
+  boolean hasStartOutside(BitSet committedRanges) {
+    return observedRanges.stream().anyMatch(index -> !committedRanges.get(index));
   }
 
   boolean hasPendingChange() {

@@ -2,7 +2,6 @@ package io.seglog.server.listener;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.AssignmentException;
@@ -21,8 +20,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Checks what a native group commits for a range that has no committed offset. */
 class GroupStartOffsetTest extends ClientFixture {
@@ -112,9 +109,8 @@ class GroupStartOffsetTest extends ClientFixture {
     assertThat(readFirstOffsets(config)).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L));
   }
 
-  /** A later member cannot tell the other member's uncommitted range from an added one. */
+  /** Only the stored range count tells the other member's uncommitted range from an added one. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void startsUncommittedRangeOfDepartedEarliestMemberAtStartOfLatestGroup() {
     GroupConsumerConfig config = createConfig(StartPosition.LATEST);
     GroupConsumerConfig earliestConfig = createConfig(StartPosition.EARLIEST);
@@ -126,9 +122,8 @@ class GroupStartOffsetTest extends ClientFixture {
       awaitStartCommit(first);
     }
     growTopicAndAppendToEachRange(3);
-    Map<Integer, Long> firstOffsetsByIndex = readFirstOffsets(config);
 
-    assertAll(() -> assertThat(firstOffsetsByIndex).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L)));
+    assertThat(readFirstOffsets(config)).isEqualTo(Map.of(0, 1L, 1, 1L, 2, 0L));
   }
 
   /** Returns the offset of a new member's first record in each of three ranges. */

@@ -14,8 +14,13 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -128,6 +133,14 @@ final class ClassicMember {
         .partitions();
   }
 
+  /** As {@link #takeRanges} of one range, in a group whose other members may be silent. */
+  void takeRangeAfterRebalanceTimeout(String topic) {
+    client.sendRequest(createJoin(), 5);
+    cluster.runUntil(client::hasResponse);
+    awaitJoin();
+    assertThat(syncGroup(encodeAssignment(topic, 1)).errorCode()).isZero();
+  }
+
   SyncGroupResponseData syncGroup(byte[] assignment) {
     var part =
         new SyncGroupRequestData.SyncGroupRequestAssignment()
@@ -141,6 +154,39 @@ final class ClassicMember {
                 .setGenerationId(generation)
                 .setAssignments(List.of(part)),
             3);
+  }
+
+  /**
+   * Returns where KafkaJS starts range 0, under the reset policy that {@code timestamp} stands for.
+   */
+  long resolvePosition(String topic, long timestamp) {
+    long offset = fetchOffset(client, topic, 4);
+    return offset >= 0 ? offset : listOffset(client, topic, timestamp);
+  }
+
+  static long fetchOffset(SimulatedKafkaClient client, String topic, int version) {
+    var response =
+        (OffsetFetchResponseData) client.callApi(GroupRequests.createOffsetFetch(topic), version);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+    return response.topics().getFirst().partitions().getFirst().committedOffset();
+  }
+
+  static long listOffset(SimulatedKafkaClient client, String topic, long timestamp) {
+    var request = new ListOffsetsRequestData().setReplicaId(-1);
+    request
+        .topics()
+        .add(
+            new ListOffsetsTopic()
+                .setName(topic)
+                .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp))));
+    var partition =
+        ((ListOffsetsResponseData) client.callApi(request, 3))
+            .topics()
+            .getFirst()
+            .partitions()
+            .getFirst();
+    assertThat(Errors.forCode(partition.errorCode())).isEqualTo(Errors.NONE);
+    return partition.offset();
   }
 
   Errors sendHeartbeat() {

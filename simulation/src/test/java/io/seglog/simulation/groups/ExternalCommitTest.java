@@ -153,10 +153,13 @@ class ExternalCommitTest {
 
   @Test
   void refusesCommitOfFencedJavaMemberToRecreatedTopic() {
-    new ClassicMember(cluster, SimulatedKafkaClient.JAVA, TOPIC, "instance").takeRanges(TOPIC, 1);
+    var member = new ClassicMember(cluster, SimulatedKafkaClient.JAVA, TOPIC, "instance");
+    member.takeRanges(TOPIC, 1);
     cluster.simulator.runFor(Duration.ofSeconds(10));
     pauseCoordinator();
     cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(TOPIC, callback));
+    member.reconnect(SimulatedKafkaClient.JAVA);
+    member.leaveGroup();
     cluster.createTopic(TOPIC, 1);
     assertThat(commitOnNewConnection("librdkafka", 1)).containsExactly(Errors.NONE);
     cluster.simulator.runFor(Duration.ofSeconds(1));

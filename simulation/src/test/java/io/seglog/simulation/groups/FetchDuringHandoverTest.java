@@ -46,7 +46,7 @@ class FetchDuringHandoverTest {
               result -> {
                 if (result.isSuccess() && !result.getValue().getTopics(0).hasFailure()) {
                   startsAtFirstRecordValues.add(
-                      result.getValue().getTopics(0).getStartsAtFirstRecord());
+                      result.getValue().getTopics(0).getStartsCount() > 0);
                 }
               });
           scheduleFetches(groups);

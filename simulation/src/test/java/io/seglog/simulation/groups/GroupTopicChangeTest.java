@@ -174,7 +174,6 @@ class GroupTopicChangeTest {
     assertThat(fetchKafkaOffset()).isZero();
   }
 
-  /** A group without members is not handed over. */
   @Test
   void startsMemberAtFirstRecordAfterEmptyGroupMovedDuringAbsence() {
     leaveGroupAfterDeletion(6);
@@ -241,7 +240,6 @@ class GroupTopicChangeTest {
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(expectedOffset);
   }
 
-  /** The crashed coordinator's {@code groups.hints} still has the id of the deleted topic. */
   @Test
   void givesNoOffsetIfMemberLeftBeforeDeletionWhileCoordinatorWasDown() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
@@ -724,7 +722,7 @@ class GroupTopicChangeTest {
 
   private long fetchOffsetOfNewMemberAfterCreation() {
     cluster.createTopic(TOPIC, 1);
-    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+    new ClassicMember(cluster, JAVA, TOPIC).takeRangeAfterRebalanceTimeout(TOPIC);
     return fetchKafkaOffset();
   }
 

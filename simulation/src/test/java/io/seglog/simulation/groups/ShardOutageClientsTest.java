@@ -30,12 +30,14 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -253,6 +255,7 @@ class ShardOutageClientsTest {
     var joined = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
     assertThat(joined.assignment().topicPartitions()).hasSize(1);
     heartbeat.setMemberEpoch(joined.memberEpoch()).setTopicPartitions(null);
+    client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
 
     stopShard();
 
@@ -360,6 +363,78 @@ class ShardOutageClientsTest {
                 () -> assertThat(response.topics()).anyMatch(entry -> entry.errorCode() == 0)));
   }
 
+  /** Any final refusal makes Java join again. The healthy topic would lose its position too. */
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, false", "true, true"})
+  void refusesCommitRetryablyWhileRebalanceWouldLosePosition(
+      boolean isInAffectedTopic, boolean movesCoordinator) {
+    cluster.appendRecords(isInAffectedTopic ? AFFECTED_TOPIC : healthyTopic, 0, 1);
+    ClassicMember member = startMember(JAVA);
+    assertThat(member.commitOffset(isInAffectedTopic ? healthyTopic : AFFECTED_TOPIC, 0))
+        .isEqualTo(Errors.NONE);
+    stopShard();
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect(JAVA);
+      cluster.simulator.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    // Java retries that refusal before it joins, which would stall the rebalance for a new member.
+    ClassicMember newMember = createMember(JAVA);
+    newMember.client.sendRequest(newMember.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  @Test
+  void leavesRangeWithUnknownPositionWithKip848OwnerThatCommits() {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var heartbeat = GroupRequests.createJoin().setSubscribedTopicNames(List.of(AFFECTED_TOPIC));
+    client.callApi(heartbeat, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    var joined = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+    heartbeat.setMemberEpoch(joined.memberEpoch()).setTopicPartitions(null);
+    client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+    stopShard();
+
+    var commit =
+        GroupCluster.createKafkaCommit(AFFECTED_TOPIC, new OffsetCommitRequestPartition())
+            .setMemberId(joined.memberId())
+            .setGenerationIdOrMemberEpoch(joined.memberEpoch());
+    assertThat(GroupCluster.listErrors(client.callApi(commit, 9)))
+        .containsExactly(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(((ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1)).assignment())
+        .isNull();
+  }
+
+  /** KafkaJS joins again in each outage, and behind its gateway it tells its position. */
+  @Test
+  void keepsListedEndOfKafkaJsMemberAcrossOutage() {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    ClassicMember member = startMember(/* library= */ "");
+    assertThat(member.resolvePosition(AFFECTED_TOPIC, ListOffsetsRequest.LATEST_TIMESTAMP))
+        .isEqualTo(1);
+
+    stopShard();
+    assertThat(isRebalanceRequired(member)).isTrue();
+    member.joinGroup();
+    member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
+    restartShard();
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 3);
+    member.takeRanges(AFFECTED_TOPIC, 1);
+
+    assertThat(member.resolvePosition(AFFECTED_TOPIC, ListOffsetsRequest.LATEST_TIMESTAMP))
+        .isEqualTo(1);
+  }
+
   /** The member loses its position, and applies {@code auto.offset.reset} without an offset. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -388,7 +463,6 @@ class ShardOutageClientsTest {
     verifyPositionAfterRebalanceDuringOutage(member, 0, false);
   }
 
-  /** The coordinator's file has only the topic ids, but its successor's copy has the position. */
   @Test
   void keepsPositionOfStaticMemberAfterQuickRestartOfCoordinator() {
     var member = new ClassicMember(cluster, "librdkafka", AFFECTED_TOPIC, "instance");
@@ -521,6 +595,8 @@ class ShardOutageClientsTest {
     ClassicMember member = createMember(library);
     member.joinGroup();
     member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
+    member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+    member.client.callApi(GroupRequests.createOffsetFetch(healthyTopic), 5);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
     return member;
   }

@@ -2,7 +2,6 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -19,8 +18,6 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * A Kafka member that joins again applies {@code auto.offset.reset} to each range for which
@@ -98,17 +95,28 @@ class UncommittedPositionTest {
 
   /** The position is 0 or 1, depending on a reset policy that the coordinator does not know. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void keepsPositionInRangeWithEarlierRecordAfterCoordinatorCrash() {
+  void returnsNoOffsetInRangeWithEarlierRecordToMemberThatJoinsAgain() {
     cluster.appendRecords(TOPIC, 0, 1);
     startKip848Member();
+    fetchOffset();
 
     crashCoordinator();
     cluster.appendRecords(TOPIC, 0, 1);
     startKip848Member();
 
-    long offset = fetchOffset();
-    assertAll(() -> assertThat(offset).isBetween(0L, 1L));
+    assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
+  }
+
+  /** The group never becomes empty, but no member that had a position remains. */
+  @Test
+  void returnsNoOffsetToNewProcessOfStaticMember() {
+    startStaticMember();
+    fetchOffset();
+    cluster.appendRecords(TOPIC, 0, 1);
+
+    startStaticMember();
+
+    assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
   }
 
   /** KafkaJS joins again after each {@code NOT_LEADER_OR_FOLLOWER} in a fetch. */
@@ -116,6 +124,7 @@ class UncommittedPositionTest {
   @ValueSource(booleans = {false, true})
   void keepsPositionOfMemberThatJoinsStableGroupAgain(boolean movesCoordinator) {
     ClassicMember member = startDynamicMember();
+    assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
     cluster.appendRecords(TOPIC, 0, 1);
 
     member.takeRanges(TOPIC, 1);
@@ -126,25 +135,10 @@ class UncommittedPositionTest {
     assertThat(fetchOffset()).isZero();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
-  void keepsPositionInRangeWithEarlierRecordIfMemberJoinsAgain() {
-    cluster.appendRecords(TOPIC, 0, 1);
-    ClassicMember member = startDynamicMember();
-    cluster.appendRecords(TOPIC, 0, 1);
-
-    member.takeRanges(TOPIC, 1);
-
-    long offset = fetchOffset();
-    assertAll(() -> assertThat(offset).isBetween(0L, 1L));
-  }
-
   /** A member with {@code auto.offset.reset=none} must fail at its first start. */
   @Test
-  void returnsNoOffsetToNewMembers() {
+  void returnsNoOffsetToFirstOwnerThatFetchesIt() {
     ClassicMember first = startDynamicMember();
-    assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
-
     var second = new ClassicMember(cluster, KAFKAJS, TOPIC);
     second.client.sendRequest(second.createJoin(), 5);
     runForSeconds(1);
@@ -174,7 +168,9 @@ class UncommittedPositionTest {
   @ValueSource(booleans = {false, true})
   void returnsNoOffsetAfterAllMembersHaveLeft(boolean crashesCoordinator) {
     ClassicMember member = startDynamicMember();
+    fetchOffset();
     member.takeRanges(TOPIC, 1);
+    assertThat(fetchOffset()).isZero();
     member.leaveGroup();
     if (crashesCoordinator) {
       crashCoordinator();

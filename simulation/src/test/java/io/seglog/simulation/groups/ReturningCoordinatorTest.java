@@ -2,7 +2,6 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.message.Empty;
@@ -17,11 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** A crashed coordinator returns with its {@code groups.hints} after its group has continued. */
-class StaleGroupHintsTest {
+/** A crashed coordinator returns after its group has continued. */
+class ReturningCoordinatorTest {
   private static final String TOPIC = "clicks";
 
   private GroupCluster cluster = new GroupCluster(Long.getLong("simulation.seed", 1), 3, "64MiB");
@@ -31,7 +28,6 @@ class StaleGroupHintsTest {
     cluster.createTopic(TOPIC, 1);
   }
 
-  /** After a minute of uptime, a broker asks no other broker for a group without a copy. */
   @ParameterizedTest
   @CsvSource({"false, 1, 0", "false, 120, 90", "true, 1, 90", "true, 120, 0"})
   void givesNoOffsetIfMemberLeftBeforeDeletion(
@@ -62,7 +58,7 @@ class StaleGroupHintsTest {
     member.leaveGroup();
     var name = GroupName.newBuilder().setGroup(GroupCluster.GROUP).build();
     cluster.simulator.runFor(Duration.ofSeconds(deletesTopicFirst ? 6 : 44));
-    // A group that the successor could not restore is unknown, but its marks are removed too.
+    // A group without members or offsets is unknown, but its markers are removed too.
     assertThat(cluster.callMethod(GroupMethods.DELETE_GROUP, name))
         .matches(result -> result.isSuccess() || result.hasErrorCode(ErrorCode.UNKNOWN_GROUP));
     if (!deletesTopicFirst) {
@@ -82,18 +78,16 @@ class StaleGroupHintsTest {
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(-1);
   }
 
-  /** Only the successor knows that the member left before the deletion. */
+  /** The returned coordinator has not seen the member leave before the deletion. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void givesNoOffsetWhileSuccessorIsDown() {
     SimulatedBroker coordinator = leaveSuccessorAndDeleteTopic();
     SimulatedBroker successor = cluster.getCoordinator();
     restartBroker(coordinator, 10);
     successor.getMachine().killProcess();
     cluster.simulator.runFor(Duration.ofSeconds(10));
-    long offset = fetchOffsetOfNewMemberAfterCreation();
 
-    assertAll(() -> assertThat(offset).isEqualTo(-1));
+    assertThat(fetchOffsetOfNewMemberAfterCreation()).isEqualTo(-1);
   }
 
   @Test
@@ -120,7 +114,6 @@ class StaleGroupHintsTest {
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isZero();
   }
 
-  /** The successor's tombstone must not apply to the readers of a later epoch. */
   @Test
   void startsAtFirstRecordAfterSecondCrashUnderLaterMember() {
     ClassicMember member = startMember(false);
@@ -136,7 +129,6 @@ class StaleGroupHintsTest {
     assertThat(fetchOffsetOfNewMemberAfterCreation()).isZero();
   }
 
-  /** The copies of the brokers that crashed first are outdated, but precede the current one. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void startsAtFirstRecordIfAllBrokersRestartUnderLaterMember(int earlierCrashCount) {
@@ -226,7 +218,7 @@ class StaleGroupHintsTest {
   private long fetchOffsetOfNewMemberAfterCreation() {
     cluster.createTopic(TOPIC, 1);
     var member = new ClassicMember(cluster, JAVA, TOPIC);
-    member.takeRanges(TOPIC, 1);
+    member.takeRangeAfterRebalanceTimeout(TOPIC);
     var response =
         (OffsetFetchResponseData) member.client.callApi(GroupRequests.createOffsetFetch(TOPIC), 5);
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
