@@ -42,6 +42,16 @@ copy_dependencies() {
     org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies >&2
 }
 
+# Usage: create_python_environment NAME PACKAGE...
+create_python_environment() {
+  [[ ! -x $SEGLOG_HOME/.tools/$1/bin/python ]] || return 0
+  if ! command -v micromamba >/dev/null; then
+    echo "micromamba is not on PATH. It installs the Python clients from conda-forge." >&2
+    exit 1
+  fi
+  micromamba create --yes --quiet --prefix "$SEGLOG_HOME/.tools/$1" --channel conda-forge "${@:2}"
+}
+
 is_build_current() {
   local stamp_file="$SEGLOG_HOME/$1/target/build.stamp"
   [[ -e "$stamp_file" && -z $(find "$SEGLOG_HOME"/pom.xml "$SEGLOG_HOME"/*/pom.xml \

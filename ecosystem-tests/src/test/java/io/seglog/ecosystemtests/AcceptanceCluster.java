@@ -7,6 +7,7 @@ import com.google.gson.JsonObject;
 import com.google.gson.JsonParser;
 import io.seglog.cli.launcher.Polling;
 import io.seglog.protocol.message.Route;
+import io.seglog.runtime.Address;
 import io.seglog.systemtests.CommandResult;
 import io.seglog.systemtests.TestCluster;
 import java.time.Duration;
@@ -16,16 +17,47 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.apache.kafka.common.TopicPartition;
 
 /** Four brokers, so that compaction continues after one is killed. It spares no recent batches. */
-final class AcceptanceCluster extends TestCluster {
+final class AcceptanceCluster extends TestCluster implements KafkaProtocolCluster {
   AcceptanceCluster() {
     super(4, Map.of("compaction.producer.delay", "0s"));
     startCluster();
   }
 
-  String getKafkaBootstrap() {
-    return readState().kafkaBootstrap();
+  @Override
+  public List<Address> listKafkaAddresses() {
+    return readState().brokers().stream()
+        .map(broker -> Address.parse(broker.kafkaAddress()))
+        .toList();
+  }
+
+  @Override
+  public boolean leadsMetadata(int brokerId, String topic) {
+    int shardId = getAdmin().lookupTopic(topic).join().getShardId();
+    return getAdmin().describeCluster().join().getShardsList().stream()
+        .anyMatch(shard -> shard.getShardId() == shardId && shard.getLeaderId() == brokerId);
+  }
+
+  @Override
+  public void setBrokerPaused(int brokerId, boolean isPaused) {
+    if (isPaused) {
+      pauseBrokers(List.of(brokerId));
+    } else {
+      resumeBrokers(List.of(brokerId));
+    }
+  }
+
+  @Override
+  public void moveLeader(TopicPartition partition, int leaderId) {
+    runCommand("broker drain " + leaderId).requireSuccess();
+    runCommand("broker activate " + leaderId).requireSuccess();
+  }
+
+  @Override
+  public String toString() {
+    return "Seglog";
   }
 
   /**

@@ -2,7 +2,6 @@ package io.seglog.ecosystemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.cli.launcher.Ports;
 import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
@@ -45,20 +44,21 @@ class MirrorMakerAcceptance {
           "kafka-consumer-groups.sh", "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand");
 
   @AutoClose private final AcceptanceCluster cluster = new AcceptanceCluster();
+  @AutoClose private final ReferenceKafka kafka = new ReferenceKafka();
   @AutoClose private final ExternalPrograms programs = new ExternalPrograms();
 
-  private final int kafkaPort = Ports.findFreeBasePort(1);
   private final Map<String, Object> sourceConfig =
-      Map.of("bootstrap.servers", "127.0.0.1:" + kafkaPort);
+      Map.of("bootstrap.servers", kafka.getKafkaBootstrap());
   private final Map<String, String> expectedAccounts = new TreeMap<>();
   private int sentCount;
 
   @TempDir Path directory;
 
+  MirrorMakerAcceptance() throws IOException {}
+
   @Test
   void copiesRecordsConfigsAndOffsetsAcrossBrokerKill()
       throws IOException, ExecutionException, InterruptedException {
-    startKafka();
     try (Admin source = Admin.create(sourceConfig)) {
       source
           .createTopics(
@@ -209,31 +209,7 @@ class MirrorMakerAcceptance {
     var builder = new ProcessBuilder(command).directory(directory.toFile());
     builder
         .environment()
-        .putAll(Map.of("KAFKA", "127.0.0.1:" + kafkaPort, "SEGLOG", cluster.getKafkaBootstrap()));
+        .putAll(Map.of("KAFKA", kafka.getKafkaBootstrap(), "SEGLOG", cluster.getKafkaBootstrap()));
     return builder;
-  }
-
-  private void startKafka() throws IOException {
-    Path dataDirectory = Files.createDirectory(directory.resolve("kafka"));
-    Files.writeString(
-        dataDirectory.resolve("meta.properties"),
-        "version=1\ncluster.id=c2VnbG9nLW1pZ3JhdGUtMQ\nnode.id=0\n");
-    Path config =
-        Files.writeString(
-            directory.resolve("server.properties"),
-            """
-            node.id=0
-            process.roles=broker,controller
-            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
-            controller.listener.names=CONTROLLER
-            controller.quorum.voters=0@127.0.0.1:%2$d
-            log.dirs=%3$s
-            log.index.size.max.bytes=131072
-            offsets.topic.replication.factor=1
-            transaction.state.log.replication.factor=1
-            transaction.state.log.min.isr=1
-            """
-                .formatted(kafkaPort, kafkaPort + 1, dataDirectory));
-    programs.startJava("kafka", "kafka.Kafka", config);
   }
 }

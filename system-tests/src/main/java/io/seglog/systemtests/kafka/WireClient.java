@@ -23,7 +23,10 @@ public final class WireClient implements AutoCloseable {
   private int nextCorrelationId;
 
   public WireClient(TestCluster cluster, int brokerId) {
-    Address address = Address.parse(cluster.readState().getBroker(brokerId).kafkaAddress());
+    this(Address.parse(cluster.readState().getBroker(brokerId).kafkaAddress()));
+  }
+
+  public WireClient(Address address) {
     try {
       socket = new Socket(address.host(), address.port());
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
