@@ -2,6 +2,7 @@ package io.seglog.runtime.disk;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A broker's data directory. Paths are relative and separated by '/'; the root is "". Thread-safe.
@@ -12,6 +13,9 @@ import java.util.List;
 public interface Disk {
   /** Alignment of the position, length and buffer address of each direct read and write. */
   int BLOCK_SIZE_BYTES = 4096;
+
+  /** A temporary file in a subdirectory that tests its volume. A crash can leave it behind. */
+  String PROBE_FILE_NAME = "probe.tmp";
 
   /** Options of {@link #openFile}. */
   enum OpenOption {
@@ -34,6 +38,13 @@ public interface Disk {
    *     copies modification times
    */
   record FileOrigin(long fingerprint, boolean isKnownCopy) {}
+
+  /** Returns whether an operation failed for lack of disk space or file descriptors. */
+  static boolean isExhaustion(IOException error) {
+    // The JDK exposes ENOSPC, EDQUOT, EMFILE and ENFILE only as the text of strerror.
+    return Stream.of("No space left on device", "Disk quota exceeded", "Too many open files")
+        .anyMatch(String.valueOf(error.getMessage())::contains);
+  }
 
   /** Opens a file for reading and writing. */
   DiskFile openFile(String path, OpenOption... options) throws IOException;

@@ -1,7 +1,7 @@
 package io.seglog.runtime.system;
 
+import io.seglog.runtime.disk.Disk;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -23,10 +23,6 @@ record ExhaustionRetrier(BooleanSupplier isDiskOpen) {
   private static final Logger LOG = LoggerFactory.getLogger(ExhaustionRetrier.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** The JDK exposes ENOSPC, EDQUOT, EMFILE and ENFILE only as the text of strerror. */
-  private static final List<String> EXHAUSTION_MESSAGES =
-      List.of("No space left on device", "Disk quota exceeded", "Too many open files");
-
   /** An operation that can be repeated after a failure. */
   interface FileOperation<T> {
     T call() throws IOException;
@@ -37,8 +33,7 @@ record ExhaustionRetrier(BooleanSupplier isDiskOpen) {
       try {
         return operation.call();
       } catch (IOException e) {
-        if (EXHAUSTION_MESSAGES.stream().noneMatch(String.valueOf(e.getMessage())::contains)
-            || !isDiskOpen.getAsBoolean()) {
+        if (!Disk.isExhaustion(e) || !isDiskOpen.getAsBoolean()) {
           throw e;
         }
         if (retryCount == 0) {

@@ -1,6 +1,5 @@
 package io.seglog.server.operations;
 
-import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.server.Broker;
@@ -15,14 +14,25 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Reads one block from each volume every few seconds, because an idle store notices no failure. */
+/**
+ * Reads one block from each volume every few seconds, and writes one to the volumes in turn,
+ * because an idle store notices no failure.
+ */
 final class DiskProbe {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PROBED_FILE_COUNT = 16;
 
   /** The catalogs and origin marker of an empty store can be on bad sectors of a working volume. */
   private static final int MIN_CONCLUSIVE_FILE_COUNT = 4;
+
+  /** On a fuller disk, the creation of a file could wait for space. */
+  private static final long MIN_FREE_BYTES = 1 << 20;
 
   /** Some may be absent or on bad sectors. Files in subdirectories may be on another volume. */
   private static final List<String> PROBED_PATHS =
@@ -33,40 +43,57 @@ final class DiskProbe {
   /** Each may be a volume of its own. */
   private final List<String> subdirectories;
 
-  /** The last readable file of each subdirectory, which saves a listing. Used on the worker. */
-  private final Map<String, String> probedPathsByDirectory = new HashMap<>();
-
-  private final EventLoop eventLoop;
+  private final Executor eventLoop;
   private final Executor worker;
   private final long hungTimeoutNanos;
+
+  /** Set at the start of each read or write, to which the timeout applies separately. */
+  private final AtomicBoolean hasProgressed = new AtomicBoolean();
+
+  // Used on the worker.
   private final ByteBuffer block =
       ByteBuffer.allocateDirect(2 * Disk.BLOCK_SIZE_BYTES).alignedSlice(Disk.BLOCK_SIZE_BYTES);
+  private final Map<String, String> readablePathsByDirectory = new HashMap<>();
+  private int writtenDirectoryIndex;
+
   private long sinceStartNanos;
-  private boolean reading;
+  private long sinceProgressNanos;
+  private boolean running;
   private boolean failed;
 
-  DiskProbe(Broker broker) {
-    disk = broker.context().disk();
-    subdirectories = BrokerContext.listSubdirectories(broker.dataLoops().size());
-    eventLoop = broker.getEventLoop();
-    worker = broker.context().host().createWorker("disk-probe");
-    hungTimeoutNanos = broker.context().settings().getValue(StorageSettings.HUNG_TIMEOUT);
+  DiskProbe(
+      Disk disk,
+      List<String> subdirectories,
+      Executor eventLoop,
+      Executor worker,
+      long hungTimeoutNanos) {
+    this.disk = disk;
+    this.subdirectories = subdirectories;
+    this.eventLoop = eventLoop;
+    this.worker = worker;
+    this.hungTimeoutNanos = hungTimeoutNanos;
   }
 
-  /** Starts a read if one is due. Returns whether the last one has failed or hangs. */
+  static DiskProbe createForBroker(Broker broker) {
+    return new DiskProbe(
+        broker.context().disk(),
+        BrokerContext.listSubdirectories(broker.dataLoops().size()),
+        broker.getEventLoop(),
+        broker.context().host().createWorker("disk-probe"),
+        broker.context().settings().getValue(StorageSettings.HUNG_TIMEOUT));
+  }
+
+  /** Starts a probe if one is due. Returns whether the last one has failed or hangs. */
   boolean sampleFailure(long elapsedNanos) {
     sinceStartNanos += elapsedNanos;
-    if (!reading && sinceStartNanos >= INTERVAL_NANOS) {
-      reading = true;
+    sinceProgressNanos = hasProgressed.getAndSet(false) ? 0 : sinceProgressNanos + elapsedNanos;
+    if (!running && sinceStartNanos >= INTERVAL_NANOS) {
+      running = true;
       sinceStartNanos = 0;
+      sinceProgressNanos = 0;
       worker.execute(() -> {
-        boolean isReadable =
-            PROBED_PATHS.stream().anyMatch(this::tryRead)
-                && subdirectories.stream().allMatch(this::tryReadAnyFile);
-        eventLoop.execute(() -> {
-          reading = false;
-          failed = !isReadable;
-        });
+        IOException error = probeVolumes();
+        eventLoop.execute(() -> finishProbe(error));
       });
     }
     return getHealth() != SegmentStore.Health.HEALTHY;
@@ -76,46 +103,91 @@ final class DiskProbe {
     if (failed) {
       return SegmentStore.Health.FAILED;
     }
-    return reading && sinceStartNanos > hungTimeoutNanos
+    return running && sinceProgressNanos > hungTimeoutNanos
         ? SegmentStore.Health.HUNG
         : SegmentStore.Health.HEALTHY;
   }
 
-  private boolean tryReadAnyFile(String directory) {
-    String lastPath = probedPathsByDirectory.get(directory);
-    if (lastPath != null && tryRead(lastPath)) {
-      return true;
+  private void finishProbe(@Nullable IOException error) {
+    if (error != null && !failed) {
+      LOG.warn("data directory {} has failed its probe: {}", disk, error.toString());
     }
+    running = false;
+    failed = error != null;
+  }
+
+  private @Nullable IOException probeVolumes() {
     try {
-      List<String> names = disk.listDirectory(directory);
-      // The catalogs sort last, and are never deleted.
-      Optional<String> readablePath =
-          names.reversed().stream()
-              .limit(MAX_PROBED_FILE_COUNT)
-              .map(name -> directory + "/" + name)
-              .filter(this::tryRead)
-              .findFirst();
-      readablePath.ifPresent(path -> probedPathsByDirectory.put(directory, path));
-      return readablePath.isPresent()
-          || (names.size() < MIN_CONCLUSIVE_FILE_COUNT
-              && tryWriteAndRead(directory + "/probe.tmp"));
+      if (PROBED_PATHS.stream().noneMatch(this::tryRead)) {
+        throw new IOException("none of paths=" + PROBED_PATHS + " is readable");
+      }
+      for (String directory : subdirectories) {
+        readAnyFile(directory);
+      }
+      // The index stays at a directory that fails.
+      writeAndRead(subdirectories.get(writtenDirectoryIndex));
+      writtenDirectoryIndex = (writtenDirectoryIndex + 1) % subdirectories.size();
+      return null;
     } catch (IOException e) {
-      return false;
+      return e;
     }
   }
 
-  private boolean tryWriteAndRead(String path) throws IOException {
+  private void readAnyFile(String directory) throws IOException {
+    String lastPath = readablePathsByDirectory.get(directory);
+    if (lastPath != null && tryRead(lastPath)) {
+      return;
+    }
+    List<String> names =
+        disk.listDirectory(directory).stream()
+            .filter(name -> !name.equals(Disk.PROBE_FILE_NAME))
+            .toList();
+    // The catalogs sort last, and are never deleted.
+    Optional<String> readablePath =
+        names.reversed().stream()
+            .limit(MAX_PROBED_FILE_COUNT)
+            .map(name -> directory + "/" + name)
+            .filter(this::tryRead)
+            .findFirst();
+    if (readablePath.isPresent()) {
+      readablePathsByDirectory.put(directory, readablePath.get());
+    } else if (names.size() < MIN_CONCLUSIVE_FILE_COUNT) {
+      writeAndRead(directory);
+    } else {
+      throw new IOException("no probed file of directory=" + directory + " is readable");
+    }
+  }
+
+  /** A full disk is no failure: it still serves reads and deletes. */
+  private void writeAndRead(String directory) throws IOException {
+    if (disk.getFreeBytes() < MIN_FREE_BYTES) {
+      return;
+    }
+    String path = directory + "/" + Disk.PROBE_FILE_NAME;
+    hasProgressed.set(true);
     try (DiskFile file =
         disk.openFile(
-            path, Disk.OpenOption.CREATE, Disk.OpenOption.DIRECT, Disk.OpenOption.SYNC_WRITES)) {
+            path,
+            Disk.OpenOption.CREATE,
+            Disk.OpenOption.DIRECT,
+            Disk.OpenOption.SYNC_WRITES,
+            Disk.OpenOption.FAIL_IF_FULL)) {
       file.write(block.clear().limit(Disk.BLOCK_SIZE_BYTES), 0);
-      return tryRead(path);
+      if (!tryRead(path)) {
+        throw new IOException("path=" + path + " is unreadable after a write");
+      }
+    } catch (IOException e) {
+      if (!Disk.isExhaustion(e)) {
+        throw e;
+      }
     } finally {
+      hasProgressed.set(true);
       disk.deleteFile(path);
     }
   }
 
   private boolean tryRead(String path) {
+    hasProgressed.set(true);
     try (DiskFile file = disk.openFile(path, Disk.OpenOption.DIRECT)) {
       return file.read(block.clear().limit(Disk.BLOCK_SIZE_BYTES), 0) > 0;
     } catch (IOException e) {

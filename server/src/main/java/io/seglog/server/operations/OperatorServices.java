@@ -15,7 +15,7 @@ public final class OperatorServices {
     RpcNode rpc = broker.controlLoop().rpc();
     var caller = new BrokerCaller(rpc, broker.controlLoop().membership());
     var healthService = new ClusterHealthService(broker.controlLoop());
-    var diskProbe = new DiskProbe(broker);
+    var diskProbe = DiskProbe.createForBroker(broker);
     var statusService =
         new BrokerStatusService(
             broker,

@@ -41,6 +41,22 @@ class IdleDiskFailureTest {
   }
 
   @Test
+  void reportsDiskThatFailsOnlyWritesUntilItRecovers() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.runSeconds(30);
+    SimulatedBroker failed = fixture.cluster.getBrokers().getFirst();
+
+    failed.getMachine().getDisk().setErrorProbabilities(0, 1);
+    fixture.runSeconds(10);
+
+    assertThat(fixture.getHealth().getStopBlockersMap())
+        .hasSize(2)
+        .doesNotContainKey(failed.getId());
+    failed.getMachine().getDisk().setErrorProbabilities(0, 0);
+    fixture.awaitHealth();
+  }
+
+  @Test
   void countsDiskWithBadSectorsInBothIdentityFiles() {
     var fixture = new ClusterFixture(3, settings -> settings);
     fixture.appendRecords(20);
