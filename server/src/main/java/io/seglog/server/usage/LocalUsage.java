@@ -7,6 +7,7 @@ import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicPrefixes;
+import io.seglog.protocol.message.QuotaCheck;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageQuery;
 import io.seglog.protocol.message.UsageTable;
@@ -26,6 +27,7 @@ import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -118,11 +120,11 @@ final class LocalUsage {
   }
 
   /** Runs periodically, so it allocates nothing per topic. */
-  void measureQuotas(int senderId, List<Integer> shardIds, Consumer<UsageTables> callback) {
+  void measureQuotas(QuotaCheck check, List<Integer> shardIds, Consumer<UsageTables> callback) {
     long nowNanos = broker.controlLoop().environment().clock().getNanoTime();
     long previousNanos =
-        Objects.requireNonNullElse(checkNanosBySender.put(senderId, nowNanos), nowNanos);
-    NavigableSet<String> prefixes = listQuotaPrefixes();
+        Objects.requireNonNullElse(checkNanosBySender.put(check.getSenderId(), nowNanos), nowNanos);
+    NavigableSet<String> prefixes = new TreeSet<>(check.getPrefixesList());
     List<Integer> missingShardIds = listMissingShardIds(shardIds, ShardServer::isShardLeader);
     // A follower may still list deleted topics and segments.
     List<Integer> ledShardIds =
@@ -134,13 +136,23 @@ final class LocalUsage {
         /* includesTraffic= */ false,
         measurement ->
             UsageTables.newBuilder()
-                .setQuotas(sumQuotas(measurement.stored))
+                .setQuotas(sumQuotas(measurement.stored, prefixes))
                 .putAllRecentSealsByShard(
-                    sumSeals(measurement.seals, /* recovered= */ false, previousNanos, nowNanos))
+                    sumSeals(
+                        measurement.seals,
+                        prefixes,
+                        /* recovered= */ false,
+                        previousNanos,
+                        nowNanos))
                 .putAllRecentRecoveriesByShard(
-                    sumSeals(measurement.seals, /* recovered= */ true, previousNanos, nowNanos))
-                .setSealingQuotas(sumQuotas(measurement.sealing))
-                .setLeaderlessQuotas(sumQuotas(measurement.leaderless)),
+                    sumSeals(
+                        measurement.seals,
+                        prefixes,
+                        /* recovered= */ true,
+                        previousNanos,
+                        nowNanos))
+                .setSealingQuotas(sumQuotas(measurement.sealing, prefixes))
+                .setLeaderlessQuotas(sumQuotas(measurement.leaderless, prefixes)),
         callback);
   }
 
@@ -283,15 +295,19 @@ final class LocalUsage {
         (sums, selectedRows) ->
             query.hasSelection() ? sums.selectRows(selectedRows) : sums.rankRows(query.getLimit());
     return UsageTables.newBuilder()
-        .setQuotas(sumQuotas(topics))
+        .setQuotas(sumQuotas(topics, listQuotaPrefixes()))
         .setTotal(new UsageSums().addSums(prefixes, _ -> "").getRow(""))
         .setTopics(reducer.apply(topics, selection.getTopics()))
         .setPrefixes(reducer.apply(prefixes, selection.getPrefixes()))
         .setPrincipals(reducer.apply(principalSums, selection.getPrincipals()));
   }
 
-  private Map<Integer, UsageTable> sumSeals(
-      List<RecentSeals.Entry> seals, boolean recovered, long startNanos, long endNanos) {
+  private static Map<Integer, UsageTable> sumSeals(
+      List<RecentSeals.Entry> seals,
+      NavigableSet<String> prefixes,
+      boolean recovered,
+      long startNanos,
+      long endNanos) {
     var sumsByShard = new TreeMap<Integer, UsageSums>();
     for (RecentSeals.Entry seal : seals) {
       if (seal.recovered() == recovered
@@ -303,12 +319,12 @@ final class LocalUsage {
       }
     }
     var tablesByShard = new TreeMap<Integer, UsageTable>();
-    sumsByShard.forEach((shardId, sums) -> tablesByShard.put(shardId, sumQuotas(sums)));
+    sumsByShard.forEach((shardId, sums) -> tablesByShard.put(shardId, sumQuotas(sums, prefixes)));
     return tablesByShard;
   }
 
-  private UsageTable sumQuotas(UsageSums topics) {
-    return topics.sumByPrefix(listQuotaPrefixes()).toTable();
+  private static UsageTable sumQuotas(UsageSums topics, NavigableSet<String> prefixes) {
+    return topics.sumByPrefix(prefixes).toTable();
   }
 
   private NavigableSet<String> listQuotaPrefixes() {

@@ -209,7 +209,10 @@ final class QuotaMonitor {
   }
 
   private QuotaCheck createCheck() {
-    var check = QuotaCheck.newBuilder().setSenderId(getBrokerId());
+    var check =
+        QuotaCheck.newBuilder()
+            .setSenderId(getBrokerId())
+            .addAllPrefixes(getLimitBytesByPrefix().keySet());
     if (!estimatesByPrefix.isEmpty() && !firstResultUnconfirmed) {
       var exceeded = new TreeMap<String, Long>();
       var estimated = new TreeMap<String, Long>();

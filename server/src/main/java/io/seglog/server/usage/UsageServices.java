@@ -117,7 +117,7 @@ public final class UsageServices {
         if (membership.isReady()) {
           UsageTables estimates = quotas.applyCheck(request.getQuotaCheck());
           localUsage.measureQuotas(
-              request.getQuotaCheck().getSenderId(),
+              request.getQuotaCheck(),
               source.getShardIdsList(),
               tables -> call.sendResponse(tables.toBuilder().mergeFrom(estimates).build()));
         } else {

@@ -3,12 +3,15 @@ package io.seglog.simulation.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.server.Broker;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
@@ -87,6 +90,44 @@ class StorageQuotaTest {
     fixture.runSeconds(6);
 
     assertThat(appendForSeconds(1)).isEqualTo(RECORDS_PER_SECOND);
+  }
+
+  /** The measuring broker learns of the first quota before the others, and measures at once. */
+  @Test
+  void reportsAllStoredBytesInFirstRefusal() {
+    fixture.<Map<String, String>>requireSuccess(callback ->
+        fixture.admin.changeClusterSettings(
+            ClusterSetting.Kind.STORAGE_QUOTA, Map.of(), Set.of("full.", "f"), callback));
+    int topicCount = 24;
+    for (int index = 0; index < topicCount; index++) {
+      fixture.createTopic("new." + index);
+      fixture.sendRecord("new." + index);
+    }
+    fixture.runSeconds(5);
+    fixture.appendFailures.clear();
+
+    var quota =
+        ClusterSetting.newBuilder()
+            .setKind(ClusterSetting.Kind.STORAGE_QUOTA)
+            .setName("new.")
+            .setValue("1");
+    Broker measuring = fixture.cluster.getBrokers().getFirst().findInstance().orElseThrow();
+    MembershipService membership = measuring.controlLoop().membership();
+    long epochMillis = measuring.controlLoop().environment().clock().getEpochMillis();
+    measuring
+        .getEventLoop()
+        .execute(() ->
+            membership.publishSettings(
+                List.of(membership.getSettingTable().assignVersion(quota.build(), epochMillis)),
+                _ -> {}));
+    while (fixture.appendFailures.isEmpty()) {
+      fixture.simulator.runFor(Duration.ofMillis(100));
+      fixture.sendRecord("new.0");
+    }
+
+    String storedBytes =
+        fixture.appendFailures.getFirst().getMessage().replaceAll(".* store (\\d+) bytes.*", "$1");
+    assertThat(Long.parseLong(storedBytes)).isGreaterThan(topicCount * ClusterFixture.RECORD_BYTES);
   }
 
   @Test
