@@ -2,6 +2,7 @@ package io.seglog.server;
 
 import static io.seglog.runtime.memory.MemoryKind.CACHES;
 import static io.seglog.runtime.memory.MemoryKind.CHECKPOINT_RESERVE;
+import static io.seglog.runtime.memory.MemoryKind.COMPACTION;
 import static io.seglog.runtime.memory.MemoryKind.DURABLE_STATE;
 import static io.seglog.runtime.memory.MemoryKind.FOLLOWED_PRODUCERS;
 import static io.seglog.runtime.memory.MemoryKind.HISTORIES;
@@ -15,6 +16,7 @@ import io.seglog.runtime.memory.HeapShare;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.memory.MemoryTree;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /** Derives the limits of a broker's {@link MemoryTree} from {@code state.bytes}. */
 final class MemoryLimits {
@@ -54,11 +56,13 @@ final class MemoryLimits {
 
     long scaledBytes = Math.max(stateBytes, MIN_SCALED_STATE_BYTES);
     memory.setLimit(HISTORIES, () -> HeapShare.HISTORIES.computeBytesBesideState(scaledBytes));
-    // Compaction borrows the other half.
+    LongSupplier borrowedBytes = () -> Math.max(0, stateBytes - memory.getUsedBytes(STATE)) / 2;
     memory.setLimit(
         CACHES,
+        () -> HeapShare.CACHES.computeBytesBesideState(scaledBytes) + borrowedBytes.getAsLong());
+    memory.setLimit(
+        COMPACTION,
         () ->
-            HeapShare.CACHES.computeBytesBesideState(scaledBytes)
-                + Math.max(0, stateBytes - memory.getUsedBytes(STATE)) / 2);
+            HeapShare.COMPACTION.computeBytesBesideState(scaledBytes) + borrowedBytes.getAsLong());
   }
 }

@@ -277,7 +277,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     if (inventory.files.tickCount % FORCED_CHECKPOINT_PERIOD_TICKS == 0
         && !log.isHung()
         && ((space.isLow() && checkpointer.requestCheckpointForGarbage())
-            || checkpointer.requestCheckpointForNewReplicas())) {
+            || checkpointer.requestCheckpointForHeap())) {
       log.completeFile();
     }
     cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());

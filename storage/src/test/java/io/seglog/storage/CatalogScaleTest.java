@@ -124,6 +124,18 @@ final class CatalogScaleTest {
   }
 
   @Test
+  void countsDeletedReplicasUntilTheirNumberForcesCheckpoint() {
+    fixture.appendRounds(1, SEGMENT_COUNT, 10);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    fixture.store.listSegments().forEach(fixture.store::deleteSegment);
+
+    assertThat(fixture.getMetric("state_bytes")).isGreaterThan(SEGMENT_COUNT * 128L);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.getMetric("state_bytes")).isLessThan(SEGMENT_COUNT * 8L);
+  }
+
+  @Test
   void countsSpansAndFilesTowardStateBytes() {
     fixture.appendRounds(1, 1, 10);
     long emptyBytes = fixture.getMetric("state_bytes");

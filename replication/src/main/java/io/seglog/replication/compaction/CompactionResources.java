@@ -2,6 +2,7 @@ package io.seglog.replication.compaction;
 
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.CompactionPass;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.CodecUnavailableException;
@@ -11,6 +12,8 @@ import io.seglog.runtime.Host;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.limits.RateLimiter;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -25,7 +28,9 @@ public final class CompactionResources {
   private final EventLoop controlLoop;
   private final ConcurrencyLimiter passes;
   private final RateLimiter rateLimiter;
+  private final MemoryTree memory;
   private final long indexBytes;
+  private volatile @Nullable RecordSelector runningSelector;
   private @Nullable Executor worker;
 
   public CompactionResources(Host host, Environment controlEnvironment, Settings settings) {
@@ -38,10 +43,21 @@ public final class CompactionResources {
             (double) settings.getValue(CompactionSettings.RATE),
             TimeUnit.MILLISECONDS.toNanos(50));
     indexBytes = settings.getValue(CompactionSettings.INDEX_BYTES);
+    memory = controlEnvironment.memory();
+    memory.addSource(MemoryKind.COMPACTION, this::getRunningIndexBytes);
   }
 
-  long getIndexBytes() {
-    return indexBytes;
+  /** Creates the index of the running pass, within the heap that the broker's state leaves. */
+  RecordSelector createSelector(CompactionPass pass, long startOffset, long seed) {
+    long maxBytes = Math.min(indexBytes, memory.getSampledLimitBytes(MemoryKind.COMPACTION));
+    var selector = new RecordSelector(pass, startOffset, maxBytes, seed);
+    runningSelector = selector;
+    return selector;
+  }
+
+  private long getRunningIndexBytes() {
+    RecordSelector selector = runningSelector;
+    return selector == null ? 0 : selector.getIndexBytes();
   }
 
   /** Returns the size of one read or write. A pass holds about four at a time. */
@@ -59,7 +75,10 @@ public final class CompactionResources {
     controlLoop.execute(() ->
         passes.<T>submitTask(
             done -> eventLoop.execute(() -> pass.accept(controlLoop.bindCallback(done))),
-            eventLoop.bindCallback(callback)));
+            result -> {
+              runningSelector = null;
+              eventLoop.execute(() -> callback.accept(result));
+            }));
   }
 
   /** Runs {@code task} on the compaction thread, and {@code callback} on {@code eventLoop}. */

@@ -176,7 +176,7 @@ final class KeyTable {
     return true;
   }
 
-  private long getSizeBytes() {
+  long getSizeBytes() {
     return pageBytes + (long) Long.BYTES * slots.length;
   }
 

@@ -66,11 +66,9 @@ final class RangePass {
             .map(segment -> Math.max(pass.getCleanOffset(), segment.getBaseOffset()))
             .orElse(pass.getCleanOffset());
     selector =
-        new RecordSelector(
-            pass,
-            startOffset,
-            context.resources().getIndexBytes(),
-            context.loop().environment().random().nextLong());
+        context
+            .resources()
+            .createSelector(pass, startOffset, context.loop().environment().random().nextLong());
     callback =
         result -> {
           selector.closeBatch();

@@ -51,6 +51,11 @@ final class RecordSelector {
     return endOffset;
   }
 
+  /** Thread-safe, but may be outdated. */
+  long getIndexBytes() {
+    return latestOffsets.getSizeBytes();
+  }
+
   long getIndexedRecordCount() {
     return indexedRecordCount;
   }

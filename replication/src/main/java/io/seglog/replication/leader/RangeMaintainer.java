@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Visits each loaded range when it has work: every second while it is written, and otherwise
@@ -31,7 +32,7 @@ final class RangeMaintainer {
   /** The part of a range's state that only this class uses. */
   static final class Visit {
     private final LedRange range;
-    private long dueTick;
+    private ScheduledVisit scheduled = new ScheduledVisit();
     private boolean quiet;
     private int nextExpirySeconds;
     private int refreshDueSeconds = -1;
@@ -48,11 +49,15 @@ final class RangeMaintainer {
     }
   }
 
+  /** A queue entry. An obsolete one has no visit, so that it retains no unloaded range. */
+  private static final class ScheduledVisit {
+    @Nullable Visit visit;
+  }
+
   private final LeaderContext context;
   private final RangeSweeper sweeper;
 
-  /** An entry is obsolete if its visit has another {@code dueTick}. */
-  private final NavigableMap<Long, Deque<Visit>> visitsByTick = new TreeMap<>();
+  private final NavigableMap<Long, Deque<ScheduledVisit>> visitsByTick = new TreeMap<>();
 
   RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
     this.context = context;
@@ -82,7 +87,7 @@ final class RangeMaintainer {
   }
 
   void removeRange(Visit visit, boolean wasLast) {
-    visit.dueTick = -1;
+    visit.scheduled.visit = null;
     visit.quiet = false;
     if (wasLast) {
       visitsByTick.clear();
@@ -95,12 +100,12 @@ final class RangeMaintainer {
             && !visitsByTick.isEmpty()
             && visitsByTick.firstKey() <= context.getTick();
         count++) {
-      Map.Entry<Long, Deque<Visit>> due = visitsByTick.firstEntry();
-      Visit visit = due.getValue().remove();
+      Map.Entry<Long, Deque<ScheduledVisit>> due = visitsByTick.firstEntry();
+      Visit visit = due.getValue().remove().visit;
       if (due.getValue().isEmpty()) {
         visitsByTick.pollFirstEntry();
       }
-      if (visit.dueTick == due.getKey()) {
+      if (visit != null) {
         visitRange(visit);
       }
     }
@@ -140,8 +145,12 @@ final class RangeMaintainer {
   }
 
   private void scheduleVisit(Visit visit, long delayTicks) {
-    visit.dueTick = context.getTick() + delayTicks;
-    visitsByTick.computeIfAbsent(visit.dueTick, _ -> new ArrayDeque<>()).add(visit);
+    visit.scheduled.visit = null;
+    visit.scheduled = new ScheduledVisit();
+    visit.scheduled.visit = visit;
+    visitsByTick
+        .computeIfAbsent(context.getTick() + delayTicks, _ -> new ArrayDeque<>())
+        .add(visit.scheduled);
   }
 
   /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */

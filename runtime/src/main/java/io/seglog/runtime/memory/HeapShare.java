@@ -6,15 +6,17 @@ package io.seglog.runtime.memory;
  */
 public enum HeapShare {
   /** What clients create, and the broker cannot drop. At the limit, it refuses more. */
-  STATE(32),
+  STATE(64),
   /** Unanswered requests. At the limit, they wait or are refused. */
-  REQUESTS(12),
+  REQUESTS(24),
   /** Records of past requests. At the limit, the oldest are evicted. */
-  HISTORIES(3),
-  /** What the broker can load or compute again. It also borrows from {@link #STATE}. */
-  CACHES(1);
+  HISTORIES(5),
+  /** What the broker can load again. It also borrows half of the unused {@link #STATE}. */
+  CACHES(2),
+  /** The key index of a compaction pass. It also borrows the other half. */
+  COMPACTION(1);
 
-  private static final int TOTAL_WEIGHT = 48;
+  private static final int TOTAL_WEIGHT = 96;
 
   private final int weight;
 

@@ -8,8 +8,7 @@ import org.jspecify.annotations.Nullable;
  * one. Its sources and its gauge count units, which are bytes unless a unit size is given.
  */
 public enum MemoryKind {
-  HEAP(
-      null, "accounted_heap_bytes", "Estimated heap of all state, requests, histories and caches."),
+  HEAP(null, "accounted_heap_bytes", "Estimated heap of everything that the broker accounts for."),
 
   STATE(HEAP, "state_bytes", "Estimated heap that counts toward state.bytes."),
 
@@ -79,7 +78,10 @@ public enum MemoryKind {
 
   HISTORIES(HEAP, "history_memory_bytes", "Heap of the shards' records of past topic changes."),
 
-  CACHES(HEAP, "cache_memory_bytes", "Estimated heap of the caches that yield to state.");
+  CACHES(HEAP, "cache_memory_bytes", "Estimated heap of the caches that yield to state."),
+
+  COMPACTION(
+      HEAP, "compaction_index_bytes", "Heap of the key index of the running compaction pass.");
 
   final @Nullable MemoryKind parent;
   final String gaugeName;

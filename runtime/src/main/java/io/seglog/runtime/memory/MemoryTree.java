@@ -30,6 +30,7 @@ public final class MemoryTree {
     final int unitBytes;
     volatile LongSupplier fullBytes = () -> Long.MAX_VALUE;
     volatile LongSupplier criticalBytes = () -> Long.MAX_VALUE;
+    volatile long sampledLimitBytes = Long.MAX_VALUE;
     volatile MemoryPressure pressure = MemoryPressure.NORMAL;
     volatile long lastRefusalSample = Long.MIN_VALUE;
 
@@ -45,9 +46,10 @@ public final class MemoryTree {
     void updatePressure() {
       children.forEach(Node::updatePressure);
       long usedBytes = getUsedBytes();
+      sampledLimitBytes = fullBytes.getAsLong();
       if (usedBytes >= criticalBytes.getAsLong()) {
         pressure = MemoryPressure.CRITICAL;
-      } else if (usedBytes >= fullBytes.getAsLong()
+      } else if (usedBytes >= sampledLimitBytes
           || children.stream().anyMatch(child -> child.pressure != MemoryPressure.NORMAL)) {
         pressure = MemoryPressure.FULL;
       } else {
@@ -58,7 +60,7 @@ public final class MemoryTree {
 
   private final Map<MemoryKind, Node> nodesByKind = new EnumMap<>(MemoryKind.class);
   private final List<Cache> caches = new CopyOnWriteArrayList<>();
-  private volatile long cacheLimitBytes = Long.MAX_VALUE;
+
   private volatile long sampleCount;
 
   /** Creates a tree without limits, and registers the gauge of each kind in {@code metrics}. */
@@ -103,9 +105,9 @@ public final class MemoryTree {
     return getNode(kind).fullBytes.getAsLong();
   }
 
-  /** Returns the limit of {@link MemoryKind#CACHES} at the last sample. */
-  public long getCacheLimitBytes() {
-    return cacheLimitBytes;
+  /** Returns the value from {@link #setLimit} at the last sample. */
+  public long getSampledLimitBytes(MemoryKind kind) {
+    return getNode(kind).sampledLimitBytes;
   }
 
   /** Returns the current size of {@code kind}, including its descendants. */
@@ -133,14 +135,14 @@ public final class MemoryTree {
   public void sampleUsage() {
     sampleCount++;
     getNode(MemoryKind.HEAP).updatePressure();
-    cacheLimitBytes = getLimitBytes(MemoryKind.CACHES);
+
     limitCaches();
   }
 
   /** Gives all caches the highest common limit that fits, so that the largest shrink first. */
   private void limitCaches() {
     List<Long> sizes = caches.stream().map(Cache::getSizeBytes).sorted().toList();
-    long remainingBytes = cacheLimitBytes;
+    long remainingBytes = getSampledLimitBytes(MemoryKind.CACHES);
     int remainingCount = sizes.size();
     for (long sizeBytes : sizes) {
       if (remainingCount == 1 || sizeBytes > remainingBytes / remainingCount) {

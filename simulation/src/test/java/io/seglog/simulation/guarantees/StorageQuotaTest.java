@@ -127,7 +127,8 @@ class StorageQuotaTest {
 
     String storedBytes =
         fixture.appendFailures.getFirst().getMessage().replaceAll(".* store (\\d+) bytes.*", "$1");
-    assertThat(Long.parseLong(storedBytes)).isGreaterThan(topicCount * ClusterFixture.RECORD_BYTES);
+    assertThat(Long.parseLong(storedBytes))
+        .isGreaterThan((long) topicCount * ClusterFixture.RECORD_BYTES);
   }
 
   @Test

@@ -34,8 +34,8 @@ public record StoreLimits(
   }
 
   /**
-   * Returns how many new replicas force a checkpoint. With the default cache, their copies take a
-   * 32nd of the heap.
+   * Returns how many new or deleted replicas force a checkpoint. With the default cache, their
+   * copies take a 32nd of the heap.
    */
   public long getMaxNewReplicaCount() {
     return Math.max(4096, cacheBytes / 4096);

@@ -29,6 +29,9 @@ public final class Inventory {
   /** A checkpoint holds a replica's state, its encoded entry, and that entry in the root. */
   private static final int CHANGED_REPLICA_HEAP_BYTES = 512;
 
+  /** A deleted replica, with its ids, until the next checkpoint. */
+  private static final int DELETED_REPLICA_HEAP_BYTES = 192;
+
   private static final int FILE_HEAP_BYTES = 176;
 
   public final DataFiles files;
@@ -51,6 +54,7 @@ public final class Inventory {
 
   private long nextSegmentNumber;
   private long checkpointedSpanBytes;
+  private int deletedReplicaCount;
 
   public Inventory(Catalog catalog, StoreContext context) {
     Catalog.Header header = catalog.header();
@@ -92,6 +96,7 @@ public final class Inventory {
       }
     }
     changedReplicas.clear();
+    deletedReplicaCount = 0;
     ignoredSegmentNumbers.removeIf(replicasByNumber::containsKey);
     changes.deletedSegmentNumbers().addAll(ignoredSegmentNumbers);
     ignoredSegmentNumbers.clear();
@@ -109,6 +114,7 @@ public final class Inventory {
 
   public long estimateHeapBytes() {
     return (long) replicasByNumber.size() * REPLICA_HEAP_BYTES
+        + (long) deletedReplicaCount * DELETED_REPLICA_HEAP_BYTES
         + (long) files.getFiles().size() * FILE_HEAP_BYTES
         + checkpointedSpanBytes;
   }
@@ -168,6 +174,11 @@ public final class Inventory {
     return changedReplicas.size();
   }
 
+  /** Returns how many replicas were deleted since the last checkpoint. */
+  public int getDeletedReplicaCount() {
+    return deletedReplicaCount;
+  }
+
   public long getNextSegmentNumber() {
     return nextSegmentNumber;
   }
@@ -216,6 +227,7 @@ public final class Inventory {
     replicasByNumber.remove(replica.number);
     publishedReplicas.remove(replica.segmentId, replica);
     replica.deleted = true;
+    deletedReplicaCount++;
     replica.listSpans().forEach(files::recordDeletedSpan);
     replica.replaceSpans(List.of());
     markChanged(replica);

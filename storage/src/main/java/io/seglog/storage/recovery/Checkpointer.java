@@ -73,12 +73,14 @@ public final class Checkpointer {
   }
 
   /**
-   * Makes the next file completion a checkpoint if many replicas were created after the last one.
-   * Only a checkpoint releases the heap that is reserved for them. Returns whether it did.
+   * Makes the next file completion a checkpoint if many replicas were created or deleted after the
+   * last one. Only a checkpoint releases their heap. Returns whether it did.
    */
-  public boolean requestCheckpointForNewReplicas() {
+  public boolean requestCheckpointForHeap() {
     boolean isDue =
-        inventory.getNextSegmentNumber() - firstNewSegmentNumber
+        Math.max(
+                inventory.getNextSegmentNumber() - firstNewSegmentNumber,
+                inventory.getDeletedReplicaCount())
             >= context.limits().getMaxNewReplicaCount();
     isCheckpointForced |= isDue;
     return isDue;
