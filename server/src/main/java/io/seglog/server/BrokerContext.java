@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.metadata.hosting.bootstrap.PlanAcceptor;
 import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
@@ -76,6 +77,9 @@ public record BrokerContext(
         storage.getClusterId(),
         new Initialization(
             storage.getInitializationId(),
+            Initialization.needsPlanHash(storage.getInitializationId())
+                ? PlanAcceptor.readPlanHash(disk)
+                : 0,
             id ->
                 IdentityFile.writeIdentity(
                     disk, storage.toBuilder().setInitializationId(id).build()),

@@ -3,6 +3,7 @@ package io.seglog.server;
 import io.seglog.kafka.KafkaListener;
 import io.seglog.membership.gossip.identity.MembershipRefusedException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.protocol.record.CodecUnavailableException;
 import io.seglog.protocol.record.Compression;
 import io.seglog.runtime.Environment;
@@ -17,6 +18,7 @@ import io.seglog.server.http.HttpListener;
 import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.server.operations.ListenerProbe;
 import io.seglog.server.warmup.WarmUp;
+import io.seglog.storage.SegmentStores;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -41,18 +43,21 @@ public final class BrokerMain {
   private BrokerMain() {}
 
   public static void main(String[] arguments) {
-    runBroker(Path.of(arguments[0]));
+    runBroker(Path.of(arguments[0]), /* isRestored= */ false);
   }
 
   /**
    * Runs until the process is signalled. On a failure, prints its cause and exits with status 1 or
    * {@link #EXIT_REFUSED}.
    */
-  public static void runBroker(Path configFile) {
+  public static void runBroker(Path configFile, boolean isRestored) {
     try {
       Settings settings = BrokerConfig.loadSettings(configFile);
       Path dataDirectory = Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY));
       try (var disk = new FileSystemDisk(dataDirectory)) {
+        if (isRestored) {
+          markAsRestored(disk);
+        }
         if (Runtime.getRuntime().maxMemory() >= BrokerConfig.MIN_WARM_UP_HEAP_BYTES) {
           Thread.ofPlatform().daemon().name("kafka-loader").start(KafkaListener::loadLibraries);
         }
@@ -96,6 +101,18 @@ public final class BrokerMain {
       haltWithMessage(EXIT_FAILURE, e.toString());
     } catch (IOException | IllegalArgumentException e) {
       haltWithMessage(EXIT_FAILURE, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void markAsRestored(Disk disk) throws IOException {
+    StorageIdentity identity = IdentityFile.readIdentity(disk);
+    if (identity == null) {
+      throw new IOException(
+          "--restored needs a restored data directory, but %s has no identity file. Correct data.dir."
+              .formatted(disk));
+    }
+    for (int loopIndex = 0; loopIndex < identity.getDataLoopCount(); loopIndex++) {
+      SegmentStores.markAsRestored(disk, loopIndex);
     }
   }
 

@@ -4,6 +4,7 @@ import io.seglog.kafka.KafkaListener;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.compaction.CompactionResources;
 import io.seglog.replication.maintenance.InventoryAudit;
@@ -64,13 +65,37 @@ final class BrokerStartup {
       var context =
           BrokerContext.createIncarnation(
               host, disk, settings, controlEnvironment, startSecurity());
-      ControlLoop control =
-          ControlLoop.startServices(context, context.secureEnvironment(controlEnvironment));
-      Quarantine.startDeletions(context, control);
-      startDataLoops(context, control);
+      Environment environment = context.secureEnvironment(controlEnvironment);
+      if (IdentityFile.isOfEarlierRelease(disk)) {
+        new UpgradeCheck(
+                context, environment, result -> upgradeDirectory(result, context, environment))
+            .probePeers();
+      } else {
+        startServices(context, environment);
+      }
     } catch (IOException e) {
       reportFailure(ErrorCode.STORAGE_FAILED, e);
     }
+  }
+
+  private void upgradeDirectory(
+      Result<Empty> check, BrokerContext context, Environment environment) {
+    if (check.isFailure()) {
+      callback.accept(Result.ofFailure(check.getFailure()));
+      return;
+    }
+    try {
+      IdentityFile.upgradeVersion(disk);
+      startServices(context, environment);
+    } catch (IOException e) {
+      reportFailure(ErrorCode.STORAGE_FAILED, e);
+    }
+  }
+
+  private void startServices(BrokerContext context, Environment environment) throws IOException {
+    ControlLoop control = ControlLoop.startServices(context, environment);
+    Quarantine.startDeletions(context, control);
+    startDataLoops(context, control);
   }
 
   private @Nullable BrokerSecurity startSecurity() throws IOException {

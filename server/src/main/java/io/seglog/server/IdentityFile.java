@@ -8,13 +8,18 @@ import io.seglog.runtime.disk.MirroredFile;
 import io.seglog.runtime.rpc.Initialization;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Ties a data directory to one broker of one cluster. */
 final class IdentityFile {
   private static final String FILE_NAME = "identity";
-  private static final int VERSION = 1;
+
+  /** Version 2 has the contents of version 1. It keeps releases before 0.4 from the directory. */
+  private static final int VERSION = 2;
+
+  private static final int OLDEST_VERSION = 1;
   private static final String RESET_INSTRUCTION =
       "Correct data.dir, or start with an empty directory to join as a new disk.";
 
@@ -52,6 +57,20 @@ final class IdentityFile {
     new MirroredFile(disk, FILE_NAME, VERSION).writePayload(identity.toByteArray());
   }
 
+  /** Returns whether a release before 0.4 was the last one to use the formatted directory. */
+  static boolean isOfEarlierRelease(Disk disk) throws IOException {
+    return new MirroredFile(disk, FILE_NAME, VERSION)
+            .readContents(OLDEST_VERSION)
+            .orElseThrow()
+            .version()
+        < VERSION;
+  }
+
+  /** Makes earlier releases refuse the directory, whose later contents they would misread. */
+  static void upgradeVersion(Disk disk) throws IOException {
+    writeIdentity(disk, Objects.requireNonNull(readIdentity(disk)));
+  }
+
   /** Returns {@code settings} with the data loop count of the directory, if it is formatted. */
   static Settings applyDataLoopCount(Disk disk, Settings settings) throws IOException {
     StorageIdentity identity = readIdentity(disk);
@@ -70,10 +89,10 @@ final class IdentityFile {
     }
   }
 
-  private static @Nullable StorageIdentity readIdentity(Disk disk) throws IOException {
+  static @Nullable StorageIdentity readIdentity(Disk disk) throws IOException {
     try {
       Optional<byte[]> payload =
-          new MirroredFile(disk, FILE_NAME, VERSION).readAndRepairPayload(VERSION);
+          new MirroredFile(disk, FILE_NAME, VERSION).readAndRepairPayload(OLDEST_VERSION);
       return payload.isEmpty() ? null : StorageIdentity.parseFrom(payload.get());
     } catch (MalformedDataException e) {
       throw new IOException(

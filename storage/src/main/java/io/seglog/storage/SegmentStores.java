@@ -58,6 +58,11 @@ public final class SegmentStores {
                     "cannot open store %s: %s".formatted(directory.path(), error))));
   }
 
+  /** Makes a closed store verify all its records when it opens, as after a restore. Blocks. */
+  public static void markAsRestored(Disk disk, int loopIndex) throws IOException {
+    StoreRecovery.markAsCopy(new StoreDirectory(disk, getDirectoryName(loopIndex)));
+  }
+
   public static String getDirectoryName(int loopIndex) {
     return "segments-" + loopIndex;
   }

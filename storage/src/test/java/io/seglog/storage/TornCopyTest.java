@@ -81,6 +81,26 @@ final class TornCopyTest {
     assertThat(damagedCount).isGreaterThan(100);
   }
 
+  /** An overwrite in place that preserves all attributes and the tail leaves no evidence. */
+  @Test
+  void marksReplicasOfUndetectableRestoreOnRequest() throws IOException {
+    appendRecords();
+    fixture.restartAfterPowerLoss();
+    fixture.closeStore();
+    try (DiskFile file = fixture.disk.openFile(fixture.listFiles(".log").getFirst())) {
+      file.write(ByteBuffer.allocate(SECTOR_BYTES), 2 * BLOCK_SIZE_BYTES);
+      file.sync();
+    }
+    fixture.restartAfterPowerLoss();
+    assertThat(IntStream.range(0, SEGMENT_COUNT).mapToObj(fixture::getSegment))
+        .noneMatch(StoredSegment::isDamaged);
+    fixture.closeStore();
+
+    SegmentStores.markAsRestored(fixture.disk, 0);
+
+    assertThat(openAndCountDamagedReplicas("restored")).isPositive();
+  }
+
   /** With few frames the writer stops before the end of the file, and the copy overtakes it. */
   @ParameterizedTest
   @CsvSource({"6, true", "6, false", "40, true", "40, false"})

@@ -21,8 +21,15 @@ public final class ServerCommand implements Runnable {
       description = "Properties file with the broker's settings.")
   Path configFile;
 
+  @Option(
+      names = "--restored",
+      description =
+          "The data directory was restored from a backup: verifies all its records before the"
+              + " start.")
+  boolean restored;
+
   @Override
   public void run() {
-    BrokerMain.runBroker(configFile);
+    BrokerMain.runBroker(configFile, restored);
   }
 }

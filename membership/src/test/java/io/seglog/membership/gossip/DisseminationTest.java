@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.membership.Member;
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.TestBrokers;
+import io.seglog.membership.gossip.table.MemberTable;
 import io.seglog.membership.gossip.transport.GossipCodec;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
@@ -26,6 +27,7 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.network.DatagramSocket;
 import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.Initialization;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,6 +172,36 @@ class DisseminationTest {
   }
 
   @Test
+  void ignoresExclusionInDatagramOfEarlierRelease() throws IOException {
+    var cluster = GossipCluster.startCluster(1, 3);
+    GossipNode receiver = cluster.nodes.get(0);
+    GossipDatagram.Builder datagram = createDatagram().toBuilder();
+    datagram
+        .getStateBuilder()
+        .addLostStorages(
+            MemberTable.createLostStorage(
+                receiver.getService().getLocalMember().identity(), /* removed= */ true));
+    ByteBuf buffer = new GossipCodec(receiver.clusterId).encodeDatagram(datagram.build());
+    int bodyBytes = buffer.readableBytes() - Integer.BYTES;
+    var checksum = new CRC32C();
+    checksum.update(buffer.setByte(0, 1).nioBuffer(0, bodyBytes));
+
+    bindTestSocket(cluster)
+        .sendDatagram(
+            receiver.getBindAddress(), buffer.setInt(bodyBytes, (int) checksum.getValue()));
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.listRunningNodes()).hasSize(3);
+    assertThat(receiver.getService().listMembers()).hasSize(3);
+    assertThat(
+            receiver
+                .getRpcNode()
+                .getRefusedBrokers()
+                .containsBroker(datagram.getSender().getIdentity().getBrokerId()))
+        .isTrue();
+  }
+
+  @Test
   void survivesMutatedFieldsUnderValidChecksum() throws IOException {
     var cluster = GossipCluster.startCluster(1, 3);
     GossipNode receiver = cluster.nodes.get(0);
@@ -244,6 +277,7 @@ class DisseminationTest {
                 .build();
     return GossipDatagram.newBuilder()
         .setSubjectId(1)
+        .setInitializationId(Initialization.NONE)
         .setSender(recordFactory.apply(50))
         .setState(
             GossipState.newBuilder()

@@ -70,9 +70,7 @@ public final class ShardHost {
             environment.random(),
             Math.ceilDiv(settings.getValue(HostingSettings.REPLACEMENT_DELAY), tickNanos),
             Math.ceilDiv(settings.getValue(HostingSettings.REBALANCE_INTERVAL), tickNanos));
-    upgrade =
-        new InitializationUpgrade(
-            initialization, context.membership(), context.shardMap(), environment.random());
+    upgrade = new InitializationUpgrade(initialization, context.shardMap(), environment.random());
     environment.eventLoop().scheduleRepeating(tickNanos, this::onTick);
     Metrics metrics = environment.metrics();
     metrics.registerGauge(

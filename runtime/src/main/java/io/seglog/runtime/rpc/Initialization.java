@@ -3,11 +3,9 @@ package io.seglog.runtime.rpc;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.runtime.metrics.Metrics;
 import java.io.IOException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,13 +16,13 @@ import org.slf4j.LoggerFactory;
  * Thread-safe.
  */
 public final class Initialization {
-  /** The id of a broker of release 0.1, which sends none. */
+  /** The id in a data directory of release 0.1, and of a peer that has announced none. */
   public static final long UNVERSIONED = 0;
 
   /** The process has met no initialized broker, and so holds no topic or shard. */
   public static final long NONE = 1;
 
-  /** The cluster has had brokers of release 0.1, and gets its id once all are upgraded. */
+  /** Release 0.1 initialized the cluster, whose shard 0 has not yet supplied an id. */
   public static final long PENDING = 2;
 
   private static final Logger LOG = LoggerFactory.getLogger(Initialization.class);
@@ -34,27 +32,15 @@ public final class Initialization {
     void writeId(long id) throws IOException;
   }
 
-  /** What a broker knows of its cluster's data directories. Thread-safe. */
-  public interface KnownStorages {
-    /** Returns whether the local directory has been a member of an initialized cluster. */
-    boolean isAdmitted();
-
-    /** Returns whether this process has joined, after other brokers stored its record. */
-    boolean isReady();
-
-    /** Returns whether the directory of {@code broker} belongs to a member, or is lost. */
-    boolean isKnownStorage(BrokerIdentity broker);
-  }
-
-  /** The directories that announced {@link #NONE} while the local id was {@link #PENDING}. */
-  private final Set<Long> joiningStorageIds = ConcurrentHashMap.newKeySet();
-
-  private volatile @Nullable KnownStorages knownStorages;
+  private volatile Predicate<BrokerIdentity> isKnownStorage = _ -> false;
+  private final long planHash;
   private final Store store;
   private final LongAdder mismatchCount;
   private volatile long id;
 
-  public Initialization(long storedId, Store store, Metrics metrics) {
+  /** {@code planHash} identifies the stored plan of {@code cluster init}, and is 0 without one. */
+  public Initialization(long storedId, long planHash, Store store, Metrics metrics) {
+    this.planHash = planHash;
     id = upgradeId(storedId);
     this.store = store;
     mismatchCount =
@@ -65,7 +51,7 @@ public final class Initialization {
 
   /** Creates the state of a process without a disk. */
   public static Initialization createVolatile(Metrics metrics) {
-    return new Initialization(NONE, _ -> {}, metrics);
+    return new Initialization(NONE, /* planHash= */ 0, _ -> {}, metrics);
   }
 
   /** Returns the id for a new cluster. It is positive, so that no upgraded cluster adopts it. */
@@ -78,42 +64,38 @@ public final class Initialization {
     return random.nextLong(Long.MIN_VALUE, 0);
   }
 
+  /** Returns whether a directory with {@code storedId} may be of a cluster of release 0.1. */
+  public static boolean needsPlanHash(long storedId) {
+    return storedId < 0 || upgradeId(storedId) == PENDING;
+  }
+
   public long getId() {
     return id;
   }
 
-  public void setKnownStorages(KnownStorages storages) {
-    knownStorages = storages;
+  public long getPlanHash() {
+    return planHash;
   }
 
-  /** Returns the id for peers. A broker claims {@link #PENDING} only once the members know it. */
-  public long getAnnouncedId() {
-    long localId = id;
-    KnownStorages storages = knownStorages;
-    return localId == PENDING && storages != null && !storages.isAdmitted() && !storages.isReady()
-        ? NONE
-        : localId;
+  /** {@code isKnownStorage} tells, on any thread, whether a directory is a member's or lost. */
+  public void setKnownStorages(Predicate<BrokerIdentity> isKnownStorage) {
+    this.isKnownStorage = isKnownStorage;
   }
 
   /**
-   * Returns whether {@code peer} must be refused before {@link #admitBroker}. Every cluster of
-   * release 0.1 has the id {@link #PENDING}, so a match that depends on it also needs a known data
-   * directory. A peer of release 0.1 cannot say whether it is new, and is never refused.
+   * Returns whether a broker that contacts this one must be refused before {@link #admitBroker}.
+   * Every cluster of release 0.1 starts with the id {@link #PENDING}, so a match that depends on it
+   * needs equal plans or, if one is absent, a known data directory. A broker with {@link #NONE}
+   * waits for the final id, because it could otherwise connect two such clusters.
    */
-  public boolean isForeignBroker(long peerId, BrokerIdentity peer) {
+  public boolean isForeignBroker(long peerId, long peerPlanHash, BrokerIdentity peer) {
     long localId = id;
-    if (localId == PENDING && peerId == NONE) {
-      joiningStorageIds.add(peer.getStorageId());
+    if (localId != PENDING && upgradeId(peerId) != PENDING) {
+      return false;
     }
-    boolean isAmbiguous =
-        localId == PENDING ? peerId == PENDING || peerId < 0 : localId < 0 && peerId == PENDING;
-    KnownStorages storages = knownStorages;
-    return isAmbiguous
-        && storages != null
-        && storages.isAdmitted()
-        && !checkMatch(
-            storages.isKnownStorage(peer) || joiningStorageIds.contains(peer.getStorageId()),
-            peerId);
+    boolean hasSameOrigin =
+        planHash != 0 && peerPlanHash != 0 ? planHash == peerPlanHash : isKnownStorage.test(peer);
+    return localId == NONE || peerId == NONE || !checkMatch(hasSameOrigin, peerId);
   }
 
   /**
@@ -124,10 +106,12 @@ public final class Initialization {
     if (supersedes(upgradeId(peerId), id) && !adoptId(upgradeId(peerId))) {
       return false;
     }
-    return peerId == UNVERSIONED ? checkMatch(id == PENDING, peerId) : admitClient(peerId);
+    return admitClient(upgradeId(peerId));
   }
 
-  /** Like {@link #admitBroker}, but never adopts {@code peerId}, and admits release 0.1. */
+  /**
+   * Like {@link #admitBroker}, but never adopts {@code peerId}, and admits a client without an id.
+   */
   boolean admitClient(long peerId) {
     long localId = id;
     return checkMatch(

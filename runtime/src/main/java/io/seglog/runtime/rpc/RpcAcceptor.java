@@ -89,7 +89,8 @@ public final class RpcAcceptor {
           sendSaslAnswer(
               authenticator.answerSaslMessage(Frames.readMessage(frame, SaslMessage.parser())));
         } else if (typeCode == MessageType.HELLO.getCode()) {
-          handleHello(authenticator, Frames.readMessage(frame, Hello.parser()));
+          handleHello(
+              authenticator, PeerProtocol.decodeHello(Frames.readMessage(frame, Hello.parser())));
         } else {
           throw new MalformedDataException("first frame has type=" + typeCode + "; expected HELLO");
         }
@@ -121,6 +122,11 @@ public final class RpcAcceptor {
             ErrorCode.CONNECTION_REFUSED,
             "the address of brokerId=%d leads to brokerId=%d"
                 .formatted(hello.getReceiverId(), getLocalBrokerId()));
+      } else if (PeerProtocol.isEarlierRelease(hello)) {
+        int brokerId = hello.getBroker().getBrokerId();
+        nodesByService.getFirst().getRefusedBrokers().recordRefusal(brokerId);
+        // The only code whose message a starting broker of an earlier release logs at once.
+        refuseConnection(ErrorCode.WRONG_CLUSTER, PeerProtocol.formatRefusal(brokerId));
       } else if (hello.getService() < 0 || hello.getService() >= nodesByService.size()) {
         // Retryable: the sender may know this address from before the data directory was replaced.
         refuseConnection(

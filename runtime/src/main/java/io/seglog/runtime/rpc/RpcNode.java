@@ -46,6 +46,7 @@ public final class RpcNode {
   private final Environment environment;
   private final Hello localHello;
   private final Initialization initialization;
+  private final RefusedBrokers refusedBrokers;
   private final BiFunction<Address, ConnectionHandler, Connection> connector;
   private final Cancellable sweepTimer;
   private final Map<MessageType, RequestDispatcher> dispatchers = new EnumMap<>(MessageType.class);
@@ -79,6 +80,7 @@ public final class RpcNode {
     this.connector = connector;
     this.environment = environment;
     this.localHello = localHello;
+    refusedBrokers = new RefusedBrokers(environment.clock());
     sweepTimer =
         environment.eventLoop().scheduleRepeating(SWEEP_INTERVAL_NANOS, this::closeIdleChannels);
     registerMethod(
@@ -100,6 +102,11 @@ public final class RpcNode {
 
   public Initialization getInitialization() {
     return initialization;
+  }
+
+  /** Only the node of the control loop records refusals. */
+  public RefusedBrokers getRefusedBrokers() {
+    return refusedBrokers;
   }
 
   public Environment getEnvironment() {
@@ -232,7 +239,10 @@ public final class RpcNode {
     if (isBroker() && endpoint.brokerId() != Endpoint.ANY_BROKER) {
       hello.setReceiverId(endpoint.brokerId());
     }
-    channel.sendHello(hello.build());
+    channel.sendHello(
+        isBroker()
+            ? PeerProtocol.encodeHello(hello.setPlanHash(initialization.getPlanHash()).build())
+            : hello.build());
     return trackChannel(channel);
   }
 

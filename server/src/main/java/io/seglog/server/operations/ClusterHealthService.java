@@ -62,8 +62,11 @@ public final class ClusterHealthService {
       return;
     }
     // A shard's answer includes the reports of an audit only if that ended before the question.
-    collectAudits(
-        audits -> inspectShards(shards, new HealthReport(control.membership(), audits), callback));
+    collectAudits(audits ->
+        inspectShards(
+            shards,
+            new HealthReport(control.membership(), control.rpc().getRefusedBrokers(), audits),
+            callback));
   }
 
   /** Asks only the brokers whose complete audit gossip has not reported. */

@@ -15,6 +15,8 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.StalledRange;
 import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.ShardMemberStatus;
+import io.seglog.runtime.rpc.PeerProtocol;
+import io.seglog.runtime.rpc.RefusedBrokers;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -30,6 +32,7 @@ final class HealthReport {
   private static final int MAX_LISTED_ID_COUNT = 12;
 
   private final Membership membership;
+  private final RefusedBrokers refusedBrokers;
   private final FailureDomains domains;
   private final ClusterHealth.Builder health = ClusterHealth.newBuilder();
   private final Set<Integer> unavailableShardIds = new TreeSet<>();
@@ -49,9 +52,13 @@ final class HealthReport {
   private boolean hasUnknownMembers;
 
   /** {@code auditedShardIdsByBroker} has the brokers whose audit was incomplete before the scan. */
-  HealthReport(Membership membership, Map<Integer, Set<Integer>> auditedShardIdsByBroker) {
+  HealthReport(
+      Membership membership,
+      RefusedBrokers refusedBrokers,
+      Map<Integer, Set<Integer>> auditedShardIdsByBroker) {
     this.auditedShardIdsByBroker = auditedShardIdsByBroker;
     this.membership = membership;
+    this.refusedBrokers = refusedBrokers;
     domains = FailureDomains.of(membership);
   }
 
@@ -184,6 +191,12 @@ final class HealthReport {
     addRangeLimitProblem();
     addSegmentProblems(health.getCounts());
     addColocationProblem();
+    addBrokerProblem(
+        member ->
+            member.liveness() != Liveness.ALIVE
+                && refusedBrokers.containsBroker(member.getBrokerId()),
+        "brokers that are refused because they run a release before 0.4: ",
+        "start each with 0.4; the upgrade step is to " + PeerProtocol.UPGRADE_STEP);
     addBrokerProblem(
         member -> member.liveness() != Liveness.ALIVE,
         "unreachable brokers: ",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.PingResponse;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers restart with their data directories on other addresses, as containers do. */
@@ -67,22 +69,34 @@ class ChangedAddressTest {
   }
 
   /** The original lacks the segments that its restored copy stored meanwhile. */
-  @Test
-  void auditsPausedBrokerThatResumesAfterItsCopyHasRun() {
+  @ParameterizedTest
+  @CsvSource({"0, true", "100, true", "100, false"})
+  void auditsAbsentBrokerThatResumesAfterItsCopyHasRun(int unseenVersionCount, boolean isPaused) {
     fixture.appendRecords(20);
     SimulatedBroker original =
         brokers.get((fixture.getShard(0).getLeaderId() + 1) % brokers.size());
-    ClusterFixture.setPaused(List.of(original), true);
+    SimulatedDisk.Snapshot volume = original.getMachine().getDisk().createSnapshot();
     SimulatedMachine newHost = fixture.simulator.addMachine("new-host");
-    startBroker(original, original.getMachine().getDisk().createSnapshot(), newHost);
+    fixture.simulator.getNetwork().isolateHost(original.getMachine().getHostName());
+    // With a higher version than its copy's, the original ignores the copy's record.
+    for (int index = 0; index < unseenVersionCount; index++) {
+      original
+          .findMembership()
+          .orElseThrow()
+          .setLocalState(index % 2 == 0 ? BrokerState.DRAINING : BrokerState.ACTIVE);
+    }
+    fixture.simulator.runFor(Duration.ofMillis(10));
+    ClusterFixture.setPaused(List.of(original), isPaused);
+    startBroker(original, volume, newHost);
     fixture.runSeconds(30);
     fixture.appendRecords(200);
     fixture.runSeconds(30);
     assertThat(fixture.getHealth().getCounts().getUnderReplicatedCount()).isZero();
 
     newHost.cutPower();
+    fixture.simulator.getNetwork().healPartitions();
     ClusterFixture.setPaused(List.of(original), false);
-    fixture.runSeconds(30);
+    fixture.runSeconds(15);
 
     assertThat(ClusterFixture.getMetric(original, "storage_segments"))
         .isGreaterThanOrEqualTo(fixture.listSealedSegments(original).size());

@@ -207,7 +207,7 @@ public final class ClusterFixture {
   }
 
   /** Returns the ids of the acknowledged records by offset. */
-  NavigableMap<Long, Long> getRecordIds(String topic) {
+  public NavigableMap<Long, Long> getRecordIds(String topic) {
     return recordIdsByTopic.computeIfAbsent(topic, _ -> new TreeMap<>());
   }
 
@@ -216,7 +216,7 @@ public final class ClusterFixture {
     return startConsumer(client, topic, config, readIds);
   }
 
-  static ConsumerCore startConsumer(
+  public static ConsumerCore startConsumer(
       ClientContext client, String topic, ConsumerConfig config, Map<Long, Long> readIds) {
     var consumer =
         new ConsumerCore(
@@ -241,7 +241,7 @@ public final class ClusterFixture {
   }
 
   /** Requires a new consumer to read exactly the acknowledged records. */
-  void verifyRecords(String topic) {
+  public void verifyRecords(String topic) {
     Map<Long, Long> readIds = new TreeMap<>();
     ConsumerCore consumer = startConsumer(topic, ConsumerConfig.DEFAULT, readIds);
     simulator.runUntil(() -> readIds.size() >= getRecordIds(topic).size(), TIMEOUT);
@@ -290,7 +290,7 @@ public final class ClusterFixture {
     return this.<DescribeClusterResponse>requireSuccess(admin::describeCluster).getShards(shardId);
   }
 
-  ClusterHealth getHealth() {
+  public ClusterHealth getHealth() {
     return requireSuccess(admin::getClusterHealth);
   }
 
@@ -373,7 +373,7 @@ public final class ClusterFixture {
   }
 
   /** Polls {@code condition}, which may itself run the simulator. */
-  void waitUntil(BooleanSupplier condition) {
+  public void waitUntil(BooleanSupplier condition) {
     long deadlineNanos = simulator.getNanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(simulator.getNanoTime())
@@ -387,11 +387,11 @@ public final class ClusterFixture {
     simulator.runFor(Duration.ofSeconds(seconds));
   }
 
-  long sumCounter(String name) {
+  public long sumCounter(String name) {
     return requireNonNull(cluster.sumCounters().get(name), name);
   }
 
-  static long getMetric(SimulatedBroker broker, String name) {
+  public static long getMetric(SimulatedBroker broker, String name) {
     return broker.getMachine().getProcess().getMetrics().getValue(name);
   }
 

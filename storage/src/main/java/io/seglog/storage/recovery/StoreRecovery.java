@@ -96,6 +96,11 @@ public final class StoreRecovery {
     return new RecoveredStore(recovery.inventory, catalogFiles);
   }
 
+  /** Makes recoveries treat the store as a copy, until one has verified it. */
+  public static void markAsCopy(StoreDirectory directory) throws IOException {
+    new CopyDetector(directory).markAsCopy();
+  }
+
   private CatalogFiles.Changes recoverFiles(
       StoreDirectory.Listing listing, CatalogFiles.Contents contents) throws IOException {
     detectCopy(listing, contents);

@@ -206,13 +206,6 @@ public final class FailureDetector {
     }
   }
 
-  /** Answers the ping of a lost data directory, and ignores any other datagram. */
-  public void reportExclusion(Address source, GossipDatagram datagram) {
-    if (datagram.getKind() == Kind.PING && table.isLost(datagram.getSender().getIdentity())) {
-      answerPing(source, datagram, /* senderEntry= */ null);
-    }
-  }
-
   /** Suspects a member without a probe, because another process answers at its address. */
   public void suspectMember(MemberEntry entry) {
     mergeSuspicion(createSuspicion(entry));

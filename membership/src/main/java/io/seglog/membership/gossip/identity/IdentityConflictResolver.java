@@ -125,13 +125,20 @@ public final class IdentityConflictResolver {
         || predecessorStorageIds.contains(other.getIdentity().getStorageId())) {
       local.supersedeVersion(other.getVersion());
     } else if (!superseded && unresolvedIncarnations.add(other.getIdentity().getIncarnation())) {
-      if (local.hasJoined() && hasLocalStorage(other)) {
-        // The other process may have stored replicas, on a copy, since this one started.
-        storageCopyListener.run();
-        local.setLoad(
-            local.getEntry().member().load().toBuilder().setReplicasAudited(false).build());
+      if (hasLocalStorage(other)) {
+        reportPossibleCopy();
       }
       identifyListener(other, 0);
+    }
+  }
+
+  /**
+   * Another process may have stored replicas, on a copy of the directory, since this one joined.
+   */
+  public void reportPossibleCopy() {
+    if (local.hasJoined()) {
+      storageCopyListener.run();
+      local.setLoad(local.getEntry().member().load().toBuilder().setReplicasAudited(false).build());
     }
   }
 

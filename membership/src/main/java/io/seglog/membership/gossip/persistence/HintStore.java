@@ -11,10 +11,12 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.MembershipHints;
+import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.disk.AtomicFile;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.rpc.Endpoint;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,11 +72,27 @@ public final class HintStore {
             .registerCounter("gossip_hint_failures", "Failed reads and writes of " + PATH + ".");
   }
 
+  /** Returns the native addresses of the other members that the file lists. Blocks. */
+  public static List<Address> readMemberAddresses(Disk disk) {
+    try {
+      return readHints(new AtomicFile(disk, PATH, VERSION)).getState().getMembersList().stream()
+          .map(member -> Endpoint.ofControlLoop(member.getInfo()).address())
+          .toList();
+    } catch (IOException | MalformedDataException _) {
+      // loadHints reports the failure.
+      return List.of();
+    }
+  }
+
+  private static MembershipHints readHints(AtomicFile file) throws IOException {
+    return MembershipHints.parseFrom(file.readPayload().orElse(new byte[0]));
+  }
+
   /** Fills the empty tables from the file. Blocks. */
   public void loadHints() {
     MembershipHints hints;
     try {
-      hints = MembershipHints.parseFrom(file.readPayload().orElse(new byte[0]));
+      hints = readHints(file);
     } catch (IOException | MalformedDataException e) {
       failureCount.increment();
       LOG.warn("starting without {}: {}", PATH, e.getMessage());

@@ -11,8 +11,10 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GossipDatagram;
 import io.seglog.runtime.Address;
+import io.seglog.runtime.rpc.PeerProtocol;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -42,6 +44,7 @@ public final class ClusterDiscovery {
   private final Runnable completionListener;
   private final List<Address> remoteSeeds;
   private final Set<Address> seedsWithoutClusterMismatch;
+  private final Set<Address> earlierReleaseAddresses = new HashSet<>();
   private @Nullable Address responderAddress;
   private boolean complete;
   private int attemptCount;
@@ -141,11 +144,23 @@ public final class ClusterDiscovery {
       if (seedsWithoutClusterMismatch.isEmpty()) {
         local.failProcess("every seed belongs to another cluster: " + failure.getMessage());
       }
+    } else if (PeerProtocol.isEarlierRelease(failure)) {
+      handleEarlierRelease(address, failure.getMessage());
     } else if (++failureCount % FAILURES_PER_WARNING == 0) {
       LOG.warn(
           "no seed or known member has answered; address={} failed with {}",
           address,
           Failures.formatFailure(failure));
+    }
+  }
+
+  /** A member keeps waiting, because its other peers may only be down. */
+  private void handleEarlierRelease(Address address, String message) {
+    if (earlierReleaseAddresses.add(address)) {
+      LOG.warn("cannot join: {}", message);
+    }
+    if (table.getSize() == 1 && earlierReleaseAddresses.containsAll(remoteSeeds)) {
+      local.failProcess(message);
     }
   }
 

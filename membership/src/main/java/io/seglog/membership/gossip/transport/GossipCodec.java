@@ -25,14 +25,18 @@ import io.seglog.protocol.message.ShardInfo;
  * </pre>
  */
 public final class GossipCodec {
-  static final int VERSION = 1;
+  static final int VERSION = 2;
+
+  /** Releases before 0.4 have the same layout, and discard every other version. */
+  private static final int EARLIER_RELEASE_VERSION = 1;
+
   static final int MAX_DATAGRAM_BYTES = 1399;
 
   /** Lets the records of the sender and of the receiver fit in one datagram. */
   public static final int MAX_BROKER_INFO_BYTES = 450;
 
   /** Upper bound on the bytes of a datagram outside its sender record and its state. */
-  static final int MAX_OVERHEAD_BYTES = 57;
+  static final int MAX_OVERHEAD_BYTES = 66;
 
   private static final int MAX_ITEM_BYTES = 600;
   private static final int HEADER_BYTES = 1 + Long.BYTES;
@@ -56,12 +60,20 @@ public final class GossipCodec {
     return buffer.writeInt(computeChecksum(buffer.nioBuffer()));
   }
 
-  /** Throws {@link MalformedDataException} unless the datagram is valid and from this cluster. */
+  static boolean isFromEarlierRelease(ByteBuf buffer) {
+    return buffer.isReadable() && buffer.getByte(buffer.readerIndex()) == EARLIER_RELEASE_VERSION;
+  }
+
+  /**
+   * Throws {@link MalformedDataException} unless the datagram is valid and from this cluster. It
+   * may be {@linkplain #isFromEarlierRelease from an earlier release}.
+   */
   GossipDatagram decodeDatagram(ByteBuf buffer) {
+    int expectedVersion = isFromEarlierRelease(buffer) ? EARLIER_RELEASE_VERSION : VERSION;
     Frames.requireReadable(buffer, HEADER_BYTES + Integer.BYTES, "datagram header");
     ByteBuf body = buffer.readSlice(buffer.readableBytes() - Integer.BYTES);
     int expectedChecksum = computeChecksum(body.nioBuffer());
-    requireEqual("version", body.readUnsignedByte(), VERSION);
+    requireEqual("version", body.readUnsignedByte(), expectedVersion);
     requireEqual("checksum", buffer.readInt(), expectedChecksum);
     requireEqual("clusterIdHash", body.readLong(), clusterIdHash);
     GossipDatagram datagram = Frames.readMessage(body, GossipDatagram.parser());

@@ -8,6 +8,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.network.DatagramSocket;
 import io.seglog.runtime.network.Network;
+import io.seglog.runtime.rpc.RefusedBrokers;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,12 +23,14 @@ public final class GossipSocket {
 
   private final GossipCodec codec;
   private final Network network;
+  private final RefusedBrokers refusedBrokers;
   private final LongAdder sentCount;
   private final LongAdder sentBytes;
   private final LongAdder rejectedCount;
   private @Nullable DatagramSocket socket;
 
-  public GossipSocket(String clusterId, Environment environment) {
+  public GossipSocket(String clusterId, Environment environment, RefusedBrokers refusedBrokers) {
+    this.refusedBrokers = refusedBrokers;
     codec = new GossipCodec(clusterId);
     network = environment.network();
     Metrics metrics = environment.metrics();
@@ -35,7 +38,8 @@ public final class GossipSocket {
     sentBytes = metrics.registerCounter("gossip_sent_bytes", "Bytes of gossip datagrams sent.");
     rejectedCount =
         metrics.registerCounter(
-            "gossip_rejected_datagrams", "Datagrams that were malformed or from another cluster.");
+            "gossip_rejected_datagrams",
+            "Datagrams that were malformed, or from another cluster or an earlier release.");
   }
 
   public void bindAddress(Address address, BiConsumer<Address, GossipDatagram> receiver)
@@ -54,6 +58,7 @@ public final class GossipSocket {
 
   private void receiveDatagram(
       Address source, ByteBuf buffer, BiConsumer<Address, GossipDatagram> receiver) {
+    boolean isFromEarlierRelease = GossipCodec.isFromEarlierRelease(buffer);
     GossipDatagram datagram;
     try {
       datagram = codec.decodeDatagram(buffer);
@@ -65,6 +70,11 @@ public final class GossipSocket {
       }
       return;
     }
-    receiver.accept(source, datagram);
+    if (isFromEarlierRelease) {
+      rejectedCount.increment();
+      refusedBrokers.recordRefusal(datagram.getSender().getIdentity().getBrokerId());
+    } else {
+      receiver.accept(source, datagram);
+    }
   }
 }

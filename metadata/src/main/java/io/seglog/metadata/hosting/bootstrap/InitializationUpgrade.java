@@ -1,6 +1,5 @@
 package io.seglog.metadata.hosting.bootstrap;
 
-import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.placement.LedShard;
 import io.seglog.protocol.message.ShardInfo;
@@ -9,14 +8,11 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * Gives an id to a cluster that release 0.1 initialized. Once every broker is upgraded, shard 0
- * commits a random id in its configuration, so that all brokers adopt the same one.
+ * Gives an id to a cluster that release 0.1 initialized. Shard 0 commits a random id in its
+ * configuration, so that all brokers adopt the same one.
  */
 public record InitializationUpgrade(
-    Initialization initialization,
-    Membership membership,
-    ShardMap shardMap,
-    RandomGenerator random) {
+    Initialization initialization, ShardMap shardMap, RandomGenerator random) {
   private static final int DECIDING_SHARD_ID = 0;
 
   /** Adopts the committed id, or proposes one if {@code ledShards} has the deciding shard. */
@@ -29,13 +25,9 @@ public record InitializationUpgrade(
       initialization.admitBroker(committed.getUpgradeInitializationId());
     } else {
       ledShards.stream()
-          .filter(shard -> shard.shardId() == DECIDING_SHARD_ID && areAllBrokersUpgraded())
+          .filter(shard -> shard.shardId() == DECIDING_SHARD_ID)
           .forEach(this::proposeId);
     }
-  }
-
-  private boolean areAllBrokersUpgraded() {
-    return membership.isReady() && membership.areAllMembersUpgraded();
   }
 
   private void proposeId(LedShard shard) {

@@ -2,14 +2,17 @@ package io.seglog.metadata.hosting.bootstrap;
 
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.store.RaftStore;
+import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.raft.ClusterPlan;
+import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.PlanAcceptorState;
 import io.seglog.protocol.message.raft.PlanRequest;
 import io.seglog.protocol.message.raft.PlanResponse;
+import io.seglog.runtime.disk.AtomicFile;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.MirroredFile;
 import io.seglog.runtime.rpc.Initialization;
@@ -55,7 +58,7 @@ public final class PlanAcceptor {
     this.store = store;
     this.shardMap = shardMap;
     this.planExecutor = planExecutor;
-    file = new MirroredFile(disk, RaftStore.DIRECTORY + "/plan", FILE_VERSION);
+    file = createFile(disk);
     try {
       state =
           PlanAcceptorState.parseFrom(file.readAndRepairPayload(FILE_VERSION).orElse(new byte[0]));
@@ -63,6 +66,29 @@ public final class PlanAcceptor {
       // A chosen plan is stored by every broker that took part, so any other one supplies it.
       LOG.warn("Ignoring the stored cluster plan: {}", e.getMessage());
     }
+  }
+
+  /** Returns a hash of the random storage ids in the stored plan, or 0 without one. Blocks. */
+  public static long readPlanHash(Disk disk) throws IOException {
+    try {
+      return PlanAcceptorState.parseFrom(
+              createFile(disk)
+                  .readContents(FILE_VERSION)
+                  .map(AtomicFile.Contents::payload)
+                  .orElse(new byte[0]))
+          .getAcceptedPlan()
+          .getShardsList()
+          .stream()
+          .flatMap(shard -> shard.getVotersList().stream())
+          .mapToLong(MemberId::getStorageId)
+          .reduce(0, (hash, storageId) -> Hashes.mixBits(hash + storageId));
+    } catch (MalformedDataException _) {
+      return 0;
+    }
+  }
+
+  private static MirroredFile createFile(Disk disk) {
+    return new MirroredFile(disk, RaftStore.DIRECTORY + "/plan", FILE_VERSION);
   }
 
   public void handleRequest(RpcCall<PlanRequest, PlanResponse> call) {

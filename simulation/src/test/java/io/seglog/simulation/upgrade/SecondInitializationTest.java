@@ -1,4 +1,4 @@
-package io.seglog.simulation.guarantees;
+package io.seglog.simulation.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,14 +17,12 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
-import io.seglog.runtime.disk.MirroredFile;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
+import io.seglog.simulation.guarantees.ClusterFixture;
 import io.seglog.storage.StorageSettings;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,31 +63,95 @@ class SecondInitializationTest {
         });
   }
 
+  /** The clusters know each other's data directories, so only the stored plans tell the clusters apart. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void separatesClustersWithoutIdsThatListEachOtherAsMembers(long seed) {
+    var simulator = new Simulator(seed);
+    SimulatedCluster cluster = createCluster(simulator);
+    List<SimulatedBroker> firstBrokers = Stream.generate(cluster::addBroker).limit(3).toList();
+    cluster.addBroker();
+    cluster.addBroker();
+    simulator.runFor(Duration.ofSeconds(10));
+    // An initialization needs a majority of the known brokers: 3 of 5, and 4 of 7.
+    cluster.addBroker();
+    cluster.addBroker();
+    List<SimulatedBroker> brokers = cluster.getBrokers();
+    ClientContext client = cluster.addClient(Duration.ofSeconds(30));
+    var admin = new AdminCore(client);
+    String clientHost = cluster.getMachines().getLast().getHostName();
+    var secondAdmin = new AdminCore(cluster.addClient(Duration.ofSeconds(30)));
+    separateBrokers(cluster, firstBrokers, brokers.subList(3, 7), clientHost);
+    initializeCluster(simulator, admin);
+    initializeCluster(simulator, secondAdmin);
+    appendRecordToEachTopic(simulator, client, admin);
+
+    simulator.getNetwork().healPartitions();
+    restartWithoutIds(brokers);
+    simulator.runFor(Duration.ofMinutes(70));
+
+    long firstId = getInitializationId(brokers.getFirst());
+    long secondId = getInitializationId(brokers.getLast());
+    assertThat(firstId).isNegative().isNotEqualTo(secondId);
+    assertThat(brokers)
+        .map(SecondInitializationTest::getInitializationId)
+        .containsExactly(firstId, firstId, firstId, secondId, secondId, secondId, secondId);
+    assertThat(countReplicas(firstBrokers)).isEqualTo(3 * TOPIC_COUNT);
+  }
+
+  @Test
+  void admitsNewBrokerOnceClusterHasId() {
+    var fixture = new ClusterFixture(3, UnaryOperator.identity());
+    restartWithoutIds(fixture.cluster.getBrokers());
+
+    SimulatedBroker newBroker = fixture.cluster.addBroker();
+    fixture.waitUntil(newBroker::isReady);
+
+    assertThat(getInitializationId(newBroker)).isNegative();
+    assertThat(newBroker.findMembership().orElseThrow().listMembers()).hasSize(4);
+  }
+
+  private static SimulatedCluster createCluster(Simulator simulator) {
+    Settings settings =
+        Settings.DEFAULTS
+            .withValue(StorageSettings.CACHE_BYTES, "256KiB")
+            .withValue(StorageSettings.FILE_BYTES, "128KiB")
+            .withValue(StorageSettings.RESERVED_BYTES, "8MiB");
+    return new SimulatedCluster(simulator, new ClusterProfile(6, 3, 2, SHARD_COUNT, settings));
+  }
+
+  /** The newest client reaches only {@code second}, and {@code firstClients} only {@code first}. */
+  private static void separateBrokers(
+      SimulatedCluster cluster,
+      List<SimulatedBroker> first,
+      List<SimulatedBroker> second,
+      String... firstClients) {
+    cluster
+        .getSimulator()
+        .getNetwork()
+        .partitionHosts(
+            listHosts(first, firstClients),
+            listHosts(second, cluster.getMachines().getLast().getHostName()));
+  }
+
+  private static List<String> listHosts(List<SimulatedBroker> brokers, String... clientHosts) {
+    return Stream.concat(
+            brokers.stream().map(broker -> broker.getMachine().getHostName()),
+            Stream.of(clientHosts))
+        .toList();
+  }
+
   private static void restartWithoutIds(List<SimulatedBroker> brokers) {
-    for (SimulatedBroker broker : brokers) {
-      broker.getMachine().killProcess();
-      var file = new MirroredFile(broker.getMachine().getDisk(), "identity", 1);
-      try {
-        StorageIdentity identity =
-            StorageIdentity.parseFrom(file.readAndRepairPayload(1).orElseThrow());
-        file.writePayload(identity.toBuilder().clearInitializationId().build().toByteArray());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    brokers.forEach(broker ->
+        EarlierDirectories.downgradeIdentity(
+            broker, StorageIdentity.Builder::clearInitializationId));
     brokers.forEach(SimulatedBroker::startIfStopped);
   }
 
   private static void verifySecondInitialization(
       long seed, BiConsumer<Simulator, List<SimulatedBroker>> beforeHealing) {
     var simulator = new Simulator(seed);
-    Settings settings =
-        Settings.DEFAULTS
-            .withValue(StorageSettings.CACHE_BYTES, "256KiB")
-            .withValue(StorageSettings.FILE_BYTES, "128KiB")
-            .withValue(StorageSettings.RESERVED_BYTES, "8MiB");
-    var cluster =
-        new SimulatedCluster(simulator, new ClusterProfile(6, 3, 2, SHARD_COUNT, settings));
+    SimulatedCluster cluster = createCluster(simulator);
     List<SimulatedBroker> oldBrokers = Stream.generate(cluster::addBroker).limit(3).toList();
     ClientContext client = cluster.addClient(Duration.ofSeconds(30));
     var admin = new AdminCore(client);
@@ -99,16 +161,7 @@ class SecondInitializationTest {
 
     List<SimulatedBroker> newBrokers = Stream.generate(cluster::addBroker).limit(3).toList();
     var newAdmin = new AdminCore(cluster.addClient(Duration.ofSeconds(30)));
-    List<String> newHosts =
-        Stream.concat(
-                newBrokers.stream().map(broker -> broker.getMachine().getHostName()),
-                Stream.of(cluster.getMachines().getLast().getHostName()))
-            .toList();
-    simulator
-        .getNetwork()
-        .partitionHosts(
-            oldBrokers.stream().map(broker -> broker.getMachine().getHostName()).toList(),
-            newHosts);
+    separateBrokers(cluster, oldBrokers, newBrokers);
     initializeCluster(simulator, newAdmin);
     simulator.runFor(Duration.ofSeconds(10));
     long firstId = getInitializationId(oldBrokers.getFirst());

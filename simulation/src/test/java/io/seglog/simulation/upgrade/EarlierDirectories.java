@@ -1,0 +1,29 @@
+package io.seglog.simulation.upgrade;
+
+import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.runtime.disk.MirroredFile;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.UnaryOperator;
+
+/** Gives data directories the identity file of an earlier release. */
+final class EarlierDirectories {
+  private EarlierDirectories() {}
+
+  /** Kills the broker, and writes its identity with version 1. */
+  static void downgradeIdentity(
+      SimulatedBroker broker, UnaryOperator<StorageIdentity.Builder> change) {
+    broker.getMachine().killProcess();
+    var disk = broker.getMachine().getDisk();
+    try {
+      StorageIdentity identity =
+          StorageIdentity.parseFrom(
+              new MirroredFile(disk, "identity", 2).readAndRepairPayload(1).orElseThrow());
+      new MirroredFile(disk, "identity", 1)
+          .writePayload(change.apply(identity.toBuilder()).build().toByteArray());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
