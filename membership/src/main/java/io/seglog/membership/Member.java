@@ -18,11 +18,6 @@ public record Member(
     long livenessSinceNanos,
     BrokerState state,
     BrokerLoad load) {
-  /** The {@code BrokerInfo.peer_protocol_version} of this release. */
-  public static final int PEER_PROTOCOL_VERSION = 3;
-
-  private static final int RELEASE_0_2_PEER_PROTOCOL_VERSION = 2;
-
   /** Compares the parts of two loads whose changes every broker must learn at once. */
   public static boolean hasSameDiskState(BrokerLoad first, BrokerLoad second) {
     return first.getRefusesSegments() == second.getRefusesSegments()
@@ -55,16 +50,6 @@ public record Member(
 
   public int getBrokerId() {
     return identity.getBrokerId();
-  }
-
-  /** Returns whether the broker understands every message of release 0.2. */
-  public boolean isUpgraded() {
-    return info.getPeerProtocolVersion() >= RELEASE_0_2_PEER_PROTOCOL_VERSION;
-  }
-
-  /** Returns whether the broker understands every message of this release. */
-  public boolean hasCurrentProtocol() {
-    return info.getPeerProtocolVersion() >= PEER_PROTOCOL_VERSION;
   }
 
   public boolean isDead() {

@@ -32,18 +32,6 @@ public interface Membership {
    */
   boolean isLost(BrokerIdentity broker);
 
-  /** Returns whether every broker that can still run understands the messages of release 0.2. */
-  default boolean areAllMembersUpgraded() {
-    return listMembers().stream()
-        .allMatch(member -> member.isUpgraded() || isLost(member.identity()));
-  }
-
-  /** Returns whether every broker that can still run understands the messages of this release. */
-  default boolean haveAllMembersCurrentProtocol() {
-    return listMembers().stream()
-        .allMatch(member -> member.hasCurrentProtocol() || isLost(member.identity()));
-  }
-
   /** Returns the topic defaults and storage quotas that have reached this broker. */
   default ClusterSettings getClusterSettings() {
     return ClusterSettings.EMPTY;

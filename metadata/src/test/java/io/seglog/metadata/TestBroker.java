@@ -2,7 +2,6 @@ package io.seglog.metadata;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
-import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.gossip.MembershipService;
@@ -99,7 +98,6 @@ public final class TestBroker {
             .setDatacenter("dc" + brokerId % 3)
             .setRack("r" + brokerId)
             .setDataLoopCount(1)
-            .setPeerProtocolVersion(Member.PEER_PROTOCOL_VERSION)
             .build();
     Hello hello = Hello.newBuilder().setClusterId(CLUSTER_ID).setBroker(identity).build();
     var control = new RpcNode(environment, hello);
@@ -179,11 +177,6 @@ public final class TestBroker {
                     throw e.getCause();
                   }
                 });
-      }
-
-      @Override
-      public int getMaxCommandVersion() {
-        return factory.getMaxCommandVersion();
       }
     };
   }

@@ -2,7 +2,6 @@ package io.seglog.server;
 
 import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.kafka.connection.KafkaSettings;
-import io.seglog.membership.Member;
 import io.seglog.membership.MembershipSettings;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
@@ -131,7 +130,6 @@ public final class BrokerConfig {
         .setDatacenter(settings.getValue(BrokerSettings.DATACENTER))
         .setRack(settings.getValue(BrokerSettings.RACK))
         .setDataLoopCount(dataLoopCount)
-        .setPeerProtocolVersion(Member.PEER_PROTOCOL_VERSION)
         .build();
   }
 

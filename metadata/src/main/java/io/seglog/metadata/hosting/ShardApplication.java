@@ -15,9 +15,6 @@ public interface ShardApplication<R> {
   interface Factory<R> {
     ShardApplication<R> createApplication(ShardGroup<R> group);
 
-    /** Returns the highest command version that this release can apply. */
-    int getMaxCommandVersion();
-
     /** Returns the heap that the applications leave to the Raft logs and one encoded snapshot. */
     default long computeLogBudgetBytes() {
       return Long.MAX_VALUE;

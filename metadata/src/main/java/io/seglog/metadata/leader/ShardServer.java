@@ -6,7 +6,6 @@ import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.Reply;
-import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -82,11 +81,6 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
         new HostedShard(context, group, closedShard -> shardsById.remove(shardId, closedShard));
     shardsById.put(shardId, shard);
     return shard;
-  }
-
-  @Override
-  public int getMaxCommandVersion() {
-    return ShardState.COMMAND_VERSION;
   }
 
   @Override

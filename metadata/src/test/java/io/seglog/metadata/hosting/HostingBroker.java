@@ -129,11 +129,6 @@ final class HostingBroker implements ShardApplication.Factory<Integer> {
     return application;
   }
 
-  @Override
-  public int getMaxCommandVersion() {
-    return 2 + id;
-  }
-
   private BrokerInfo createInfo() {
     return BrokerInfo.newBuilder()
         .setBrokerId(id)

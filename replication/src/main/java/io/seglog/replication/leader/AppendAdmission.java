@@ -174,8 +174,7 @@ final class AppendAdmission {
 
   /** Returns whether a new producer of this range would be refused. */
   boolean isAtProducerLimit(ProducerTable producers) {
-    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount)
-        || isAtRangeLimit(producers);
+    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount) || producers.isFull();
   }
 
   /** Returns whether the eviction of idle producers may soon decide the admission of a new one. */
@@ -193,12 +192,6 @@ final class AppendAdmission {
     return producerUsage;
   }
 
-  private boolean isAtRangeLimit(ProducerTable producers) {
-    return producers.isFull()
-        || (producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT
-            && !membership.areAllMembersUpgraded());
-  }
-
   private boolean isAtLimit(long count, long maxCount) {
     return count >= maxCount
         || (count > maxCount / RESERVE_DIVISOR && membership.isMemoryExhausted());
@@ -209,7 +202,7 @@ final class AppendAdmission {
       throttledProducerCount.increment();
       memory.recordRefusal(MemoryKind.LED_PRODUCERS);
       String limit =
-          isAtRangeLimit(producers)
+          producers.isFull()
               ? "the range remembers producerCount=%d, which is its limit"
                   .formatted(producers.getProducerCount())
               : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes"

@@ -79,10 +79,7 @@ final class LoadReporter {
     long delayMicros =
         idle ? 0 : TimeUnit.NANOSECONDS.toMicros(delayProbe.sampleDelayNanos(leaderBytesPerSecond));
     List<BrokerLoad> peerLoads =
-        listPeers().stream()
-            .filter(peer -> peer.acceptsSegments() && peer.isUpgraded())
-            .map(Member::load)
-            .toList();
+        listPeers().stream().filter(Member::acceptsSegments).map(Member::load).toList();
     SegmentStore.Health health = LoopStatus.findWorstHealth(statuses);
     boolean isUnconnectable = broker.controlLoop().membership().isUnconnectable();
     unconnectableNanos = isUnconnectable ? unconnectableNanos + elapsedNanos : 0;

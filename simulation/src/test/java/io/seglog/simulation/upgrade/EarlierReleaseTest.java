@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
-import io.seglog.protocol.Frames;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
@@ -17,7 +17,6 @@ import io.seglog.runtime.disk.MirroredFile;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.runtime.network.Network;
-import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerContext;
@@ -31,7 +30,9 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** A stand-in has the handshake of the releases before 0.4. {@code bin/check-upgrade} runs those. */
+/**
+ * A stand-in has the handshake of the releases before 0.4. {@code bin/check-upgrade} runs those.
+ */
 class EarlierReleaseTest {
   private static final String UPGRADE_STEP = "stop all brokers, then start them with 0.4";
 
@@ -125,7 +126,8 @@ class EarlierReleaseTest {
     brokers.get(1).startIfStopped();
     fixture.runSeconds(5);
 
-    assertThat(brokers.subList(0, 2)).allMatch(broker -> broker.findMembership().orElseThrow().isReady());
+    assertThat(brokers.subList(0, 2))
+        .allMatch(broker -> broker.findMembership().orElseThrow().isReady());
     last.restartProcess();
     fixture.awaitHealth();
     fixture.verifyRecords(ClusterFixture.TOPIC);

@@ -63,7 +63,10 @@ class SecondInitializationTest {
         });
   }
 
-  /** The clusters know each other's data directories, so only the stored plans tell the clusters apart. */
+  /**
+   * The clusters know each other's data directories, so only the stored plans tell the clusters
+   * apart.
+   */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void separatesClustersWithoutIdsThatListEachOtherAsMembers(long seed) {
