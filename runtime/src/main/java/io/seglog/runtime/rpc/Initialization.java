@@ -94,7 +94,7 @@ public final class Initialization {
       return false;
     }
     boolean hasSameOrigin =
-        planHash != 0 && peerPlanHash != 0 ? planHash == peerPlanHash : isKnownStorage.test(peer);
+        (planHash != 0 && peerPlanHash != 0) ? planHash == peerPlanHash : isKnownStorage.test(peer);
     return localId == NONE || peerId == NONE || !checkMatch(hasSameOrigin, peerId);
   }
 
