@@ -12,6 +12,7 @@ import io.seglog.client.group.GroupConsumer;
 import io.seglog.client.producer.Producer;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.MembershipHints;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.compaction.CompactionSettings;
@@ -32,6 +33,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
@@ -51,6 +55,8 @@ class DiskCompatibilityTest {
   private static final String TOPIC = "fixture";
   private static final TopicRange RANGE = new TopicRange(TOPIC, 0);
   private static final String GROUP = "fixture-group";
+  private static final String RUNNING_GROUP = "running-group";
+  private static final TopicRange RECREATED_RANGE = new TopicRange("recreated", 0);
   private static final List<String> VALUES =
       IntStream.range(0, 25).mapToObj(index -> "record-" + index).toList();
   private static final TopicRange COMPACTED_RANGE = new TopicRange("compacted", 0);
@@ -61,7 +67,15 @@ class DiskCompatibilityTest {
   private static final long QUOTA_BYTES = 1L << 30;
 
   @ParameterizedTest
-  @CsvSource({"1,", "2, 7", "1-to-2, 9", "2-release-0.1, 7", "3, 7", "3-release-0.2, 7"})
+  @CsvSource({
+    "1,",
+    "2, 7",
+    "1-to-2, 9",
+    "2-release-0.1, 7",
+    "3, 7",
+    "3-release-0.2, 7",
+    "3-release-0.3, 7"
+  })
   void readsAndExtendsDataOfFormat(String version, Long committedOffset, @TempDir Path directory)
       throws IOException {
     extractFixture(version, directory);
@@ -86,7 +100,7 @@ class DiskCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "3-release-0.2")
+  @ValueSource(strings = {"3-release-0.2", "3-release-0.3"})
   void readsCompactedTopicAndClusterSettingsOfFormat(String version, @TempDir Path directory)
       throws IOException {
     extractFixture(version, directory);
@@ -116,12 +130,33 @@ class DiskCompatibilityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = "3-release-0.3")
+  void resumesGroupThatWasRunningInFormat(String version, @TempDir Path directory)
+      throws IOException {
+    extractFixture(version, directory);
+    try (var cluster = new EmbeddedCluster(directory);
+        SeglogClient client = cluster.createClient();
+        GroupConsumer member =
+            client.createGroupConsumer(RUNNING_GROUP, TOPIC, RECREATED_RANGE.topic())) {
+      Producer producer = client.createProducer();
+      producer.send(ProducerRecord.of(TOPIC, null)).join();
+      producer.send(ProducerRecord.of(RECREATED_RANGE.topic(), null)).join();
+
+      assertThat(pollRecords(member, 2))
+          .extracting(record -> Map.entry(record.range(), record.offset()))
+          .containsExactlyInAnyOrder(
+              Map.entry(RANGE, (long) VALUES.size()), Map.entry(RECREATED_RANGE, 0L));
+    }
+  }
+
   @Test
   @EnabledIfSystemProperty(named = VERSION_PROPERTY, matches = ".+")
   void writesFixtureOfCurrentFormat(@TempDir Path directory)
       throws IOException, InterruptedException {
     Path fixturePath = getFixturePath(System.getProperty(VERSION_PROPERTY));
     assertThat(fixturePath).doesNotExist();
+    KafkaConsumer<?, ?> member;
     try (var cluster =
             new EmbeddedCluster(
                 directory,
@@ -144,7 +179,9 @@ class DiskCompatibilityTest {
           || readCompactedRange(client).size() >= COMPACTED_RECORD_COUNT / 2) {
         Thread.sleep(100);
       }
+      member = runGroupThroughRecreation(client);
     }
+    member.close(CloseOptions.timeout(Duration.ZERO));
     try (Stream<Path> dataDirectories = Files.list(directory)) {
       for (Path dataDirectory : dataDirectories.toList()) {
         removeAddressesFromHints(dataDirectory);
@@ -153,6 +190,46 @@ class DiskCompatibilityTest {
     try (FileSystem archive = FileSystems.newFileSystem(fixturePath, Map.of("create", true))) {
       copyDataFiles(directory, archive.getPath("/"));
     }
+  }
+
+  /** The returned member is still in its group, so the brokers keep the group's running state. */
+  private static KafkaConsumer<?, ?> runGroupThroughRecreation(SeglogClient client)
+      throws InterruptedException {
+    String topic = RECREATED_RANGE.topic();
+    client.getAdmin().createTopic(topic, 1, Map.of()).join();
+    client.createProducer().send(ProducerRecord.of(topic, null)).join();
+    BrokerInfo broker = client.getAdmin().describeCluster().join().getBrokers(0).getInfo();
+    var member =
+        new KafkaConsumer<>(
+            Map.of(
+                "bootstrap.servers",
+                broker.getHost() + ":" + broker.getKafkaPort(),
+                "group.id",
+                RUNNING_GROUP,
+                "enable.auto.commit",
+                false,
+                "auto.offset.reset",
+                "earliest"),
+            new ByteArrayDeserializer(),
+            new ByteArrayDeserializer());
+    member.subscribe(List.of(TOPIC, topic));
+    for (int count = 0; count <= VALUES.size(); ) {
+      count += member.poll(Duration.ofSeconds(1)).count();
+    }
+    member.commitSync();
+    client.getAdmin().deleteTopic(topic).join();
+    client.getAdmin().createTopic(topic, 1, Map.of()).join();
+    // The coordinator notices the recreation in the background.
+    Thread.sleep(Duration.ofSeconds(10));
+    return member;
+  }
+
+  private static List<ConsumerRecord> pollRecords(GroupConsumer member, int minCount) {
+    List<ConsumerRecord> records = new ArrayList<>();
+    while (records.size() < minCount) {
+      records.addAll(member.poll(Duration.ofSeconds(1)));
+    }
+    return records;
   }
 
   private static void writeCompactedRange(SeglogClient client) {
