@@ -9,6 +9,7 @@ import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.LoadGroupRequest;
 
 /** The consumer group methods that clients call on the control loop of any broker. */
 public final class GroupMethods {
@@ -39,6 +40,10 @@ public final class GroupMethods {
 
   /** The heartbeat epoch that leaves a group, as in Kafka. */
   public static final int LEAVE_EPOCH = -1;
+
+  /** Only brokers send this. */
+  public static final RpcMethod<LoadGroupRequest, Empty> LOAD_GROUP =
+      new RpcMethod<>(MessageType.LOAD_GROUP, LoadGroupRequest.parser(), Empty.parser());
 
   private GroupMethods() {}
 }

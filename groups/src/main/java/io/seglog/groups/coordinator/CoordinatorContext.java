@@ -61,7 +61,11 @@ record CoordinatorContext(
         memory,
         new CommitOrderCache(memory.getLimitBytes() / 16),
         brokerChangeNanos,
-        new GroupShards(shards.environment(), shards.metadata(), locator.isolation()::listShardIds),
+        new GroupShards(
+            shards.environment(),
+            shards.metadata(),
+            locator.isolation()::listShardIds,
+            () -> locator.membership().getLocalMember().identity().getIncarnation()),
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(

@@ -2,9 +2,8 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.membership.Member;
-import io.seglog.protocol.MessageType;
+import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -26,8 +25,6 @@ import java.util.function.Consumer;
  * only shortens the members' pause: the coordinator would load the group for their first request.
  */
 public final class GroupMover {
-  static final RpcMethod<LoadGroupRequest, Empty> LOAD_GROUP =
-      new RpcMethod<>(MessageType.LOAD_GROUP, LoadGroupRequest.parser(), Empty.parser());
   static final long TIMEOUT_NANOS = 3 * ShardAccess.TIMEOUT_NANOS;
 
   private static final int MAX_CONCURRENT_MOVE_COUNT = 256;
@@ -60,7 +57,8 @@ public final class GroupMover {
     moveLimiter = new ConcurrencyLimiter(context.getEventLoop(), MAX_CONCURRENT_MOVE_COUNT);
     table = new GroupTable(context, settings, rpc, scanTask::requestRun);
     context.locator().membership().addListener(context.getEventLoop(), _ -> scanTask.requestRun());
-    rpc.registerMethod(LOAD_GROUP, call -> table.reloadGroup(call.getRequest(), call::sendResult));
+    rpc.registerMethod(
+        GroupMethods.LOAD_GROUP, call -> loadGroup(call.getRequest(), call::sendResult));
   }
 
   /** Returns the number of groups that still depend on this broker, but belong to another. */
@@ -163,11 +161,32 @@ public final class GroupMover {
     boolean keepsMembers =
         group.getWriter().isInOutage()
             && context.locator().membership().getLocalMember().state() == BrokerState.ACTIVE;
-    var request = LoadGroupRequest.newBuilder().setGroup(group.getName());
+    sendLoad(
+        coordinator,
+        LoadGroupRequest.newBuilder()
+            .setGroup(group.getName())
+            .setIsOnlyCheck(keepsMembers)
+            .build(),
+        callback);
+  }
+
+  private void loadGroup(LoadGroupRequest request, Consumer<Result<Empty>> callback) {
+    if (request.getIsOrphaned()) {
+      LoadGroupRequest forwarded = request.toBuilder().clearIsOrphaned().build();
+      Result.<Member, Empty>forwardFailure(
+              callback, coordinator -> sendLoad(coordinator, forwarded, callback))
+          .accept(context.locator().findCoordinator(request.getGroup()));
+    } else {
+      table.reloadGroup(request, callback);
+    }
+  }
+
+  private void sendLoad(
+      Member coordinator, LoadGroupRequest request, Consumer<Result<Empty>> callback) {
     rpc.call(
         Endpoint.ofControlLoop(coordinator.info()),
-        LOAD_GROUP,
-        request.setIsOnlyCheck(keepsMembers).build(),
+        GroupMethods.LOAD_GROUP,
+        request,
         TIMEOUT_NANOS,
         callback);
   }

@@ -111,6 +111,7 @@ final class GroupPersistence implements GroupWriter.Source {
         restoredCountsByTopicId.get(key.getTopicId()),
         result -> {
           if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+            context.fencedGroupCount().add(group.isDiscarded() ? 0 : 1);
             group.resetGroup();
           } else if (result.isSuccess()) {
             restoredCountsByTopicId.remove(key.getTopicId());

@@ -41,6 +41,9 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   /** An unused group or topic is closed after this many ticks. */
   static final int MAX_IDLE_TICKS = 12;
 
+  /** Applies to a group once half of {@code group.memory.bytes} is in use. */
+  private static final int MIN_IDLE_TICKS = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(HostedGroup.class);
   private static final long TICK_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -132,8 +135,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   /** Passes {@code response} on once the next coordinator would know the changes before it. */
   public <T> void respondAfterWrite(Result<T> response, Consumer<Result<T>> callback) {
-    if (isDiscarded && response.isFailure()) {
-      callback.accept(response);
+    if (isDiscarded) {
+      callback.accept(response); // Each handler refuses its request if it finds or makes this so.
     } else {
       writer.awaitWrite(
           () -> callback.accept(isDiscarded ? Result.ofFailure(DISCARDED) : response));
@@ -278,7 +281,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private void maintainGroup() {
     checkActivity();
     idleTickCount = isActive() ? 0 : idleTickCount + 1;
-    if (idleTickCount >= MAX_IDLE_TICKS) {
+    boolean isMemoryScarce = !context.memory().hasCapacity(context.memory().getLimitBytes() / 2);
+    if (idleTickCount >= (isMemoryScarce ? MIN_IDLE_TICKS : MAX_IDLE_TICKS)) {
       discardGroup();
     } else {
       topics.maintainTopics(listSubscribedTopics());

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -26,7 +27,10 @@ import java.util.function.Supplier;
  */
 public final class GroupShards {
   /** Longer than an election. */
-  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** The shard of a marker belongs to other topics, so its outage may delay a load only briefly. */
+  private static final long MARKER_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Applies if most other shards are silent too, and from the start of this process. */
   private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -45,11 +49,16 @@ public final class GroupShards {
   private final Environment environment;
   private final MetadataService metadata;
   private final Supplier<List<Integer>> shardIds;
+  private final LongSupplier localIncarnation;
   private final long startNanos;
   private final Map<Integer, Outage> outagesByShardId = new HashMap<>();
 
   public GroupShards(
-      Environment environment, MetadataService metadata, Supplier<List<Integer>> shardIds) {
+      Environment environment,
+      MetadataService metadata,
+      Supplier<List<Integer>> shardIds,
+      LongSupplier localIncarnation) {
+    this.localIncarnation = localIncarnation;
     this.environment = environment;
     this.metadata = metadata;
     this.shardIds = shardIds;
@@ -71,6 +80,7 @@ public final class GroupShards {
   }
 
   void writeState(WriteGroupState.Builder write, Consumer<Result<GroupStatePage>> callback) {
+    write.setCoordinatorIncarnation(localIncarnation.getAsLong());
     submitOperation(write.getKey(), Operation.newBuilder().setWriteGroupState(write), callback);
   }
 
@@ -86,7 +96,9 @@ public final class GroupShards {
     }
     metadata.submitOperation(
         operation.build(),
-        TIMEOUT_NANOS,
+        key.getIsOutageMarker() && operation.hasReadGroupState()
+            ? MARKER_READ_TIMEOUT_NANOS
+            : TIMEOUT_NANOS,
         result -> {
           if (result.isFailure()
               && Failures.isRetryable(result.getFailure())

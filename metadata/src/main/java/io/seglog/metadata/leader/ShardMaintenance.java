@@ -32,6 +32,7 @@ final class ShardMaintenance implements ShardListener {
   private final ProducerStateEvictor evictor;
   private final CompactionPlanner compactionPlanner;
   private final GroupStateExpirer groupStateExpirer;
+  private final OrphanedGroupScanner orphanScanner;
   private final Cancellable timer;
 
   ShardMaintenance(
@@ -49,6 +50,7 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner = new RepairPlanner(context, state.getTopics());
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
     compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());
+    orphanScanner = new OrphanedGroupScanner(context, state.getGroupStates());
     groupStateExpirer = new GroupStateExpirer(state.getGroupStates(), proposer);
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
@@ -110,6 +112,7 @@ final class ShardMaintenance implements ShardListener {
 
   void onMemberChange() {
     fallbackScanner.scheduleScan();
+    orphanScanner.scheduleScan();
     repairPlanner.scheduleScan();
   }
 
@@ -132,6 +135,7 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner.runTick();
     evictor.runTick();
     compactionPlanner.runTick();
+    orphanScanner.runTick();
     groupStateExpirer.runTick(TICK_NANOS);
   }
 }

@@ -25,6 +25,7 @@ final class GroupStateEntry {
 
   private long epoch;
   private long writerId;
+  private long coordinatorIncarnation;
   private long lastSequence;
   private long lastWrite;
   private ByteString stagedChanges;
@@ -34,6 +35,7 @@ final class GroupStateEntry {
     key = record.getKey();
     epoch = record.getEpoch();
     writerId = record.getWriterId();
+    coordinatorIncarnation = record.getCoordinatorIncarnation();
     lastSequence = record.getLastSequence();
     lastWrite = record.getLastWrite();
     stagedChanges = record.getStagedChanges();
@@ -50,6 +52,10 @@ final class GroupStateEntry {
 
   long getWriterId() {
     return writerId;
+  }
+
+  long getCoordinatorIncarnation() {
+    return coordinatorIncarnation;
   }
 
   long getLastSequence() {
@@ -69,6 +75,7 @@ final class GroupStateEntry {
     if (write.hasExpectedEpoch()) {
       epoch = writeNumber;
       writerId = write.getWriterId();
+      coordinatorIncarnation = write.getCoordinatorIncarnation();
       stagedChanges = ByteString.EMPTY;
     }
     lastSequence = write.getSequence();
@@ -98,6 +105,7 @@ final class GroupStateEntry {
         .setKey(key)
         .setEpoch(epoch)
         .setWriterId(writerId)
+        .setCoordinatorIncarnation(coordinatorIncarnation)
         .setLastSequence(lastSequence)
         .setLastWrite(lastWrite)
         .setRecords(encodeRecords())

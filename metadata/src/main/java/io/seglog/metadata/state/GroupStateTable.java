@@ -15,6 +15,7 @@ import io.seglog.protocol.message.shard.ShardRecord;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,15 @@ public final class GroupStateTable {
   /** Returns whether an entry has had no write after the one with {@code writeNumber}. */
   public boolean hasIdleEntry(long writeNumber) {
     return !entries.isEmpty() && entries.firstEntry().getValue().getLastWrite() <= writeNumber;
+  }
+
+  /** Returns the groups whose writer's process is none of {@code liveIncarnations}. */
+  public List<String> listOrphanedGroups(Set<Long> liveIncarnations) {
+    return entries.values().stream()
+        .filter(entry -> !entry.getKey().getIsOutageMarker())
+        .filter(entry -> !liveIncarnations.contains(entry.getCoordinatorIncarnation()))
+        .map(entry -> entry.getKey().getGroup())
+        .toList();
   }
 
   long getSizeBytes() {

@@ -2,7 +2,6 @@ package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.Empty;
 import java.time.Duration;
@@ -27,12 +26,9 @@ class AbsentTopicFailoverTest {
     assertThat(sendHeartbeatAfterPause(1)).isEqualTo(Errors.NONE);
   }
 
-  /** Without an offset session, no shard shows which coordinator has the outdated members. */
   @Test
   void keepsStaticMemberOfAbsentTopic() {
-    Errors error = sendHeartbeatAfterPause(0);
-
-    assertAll(() -> assertThat(error).isNotEqualTo(Errors.FENCED_INSTANCE_ID));
+    assertThat(sendHeartbeatAfterPause(0)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -47,7 +43,7 @@ class AbsentTopicFailoverTest {
               cluster.createTopic(TOPIC, 1);
             });
 
-    assertThat(error).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
+    assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS);
   }
 
   /** A KIP-848 member's id changes only with a restart of its instance. */
@@ -61,6 +57,7 @@ class AbsentTopicFailoverTest {
     var process = cluster.getCoordinator().getMachine().getProcess();
     process.setPaused(true);
     cluster.simulator.runFor(Duration.ofSeconds(20));
+    assertThat(sendKip848Heartbeat(join.duplicate().setMemberEpoch(-2))).isEqualTo(Errors.NONE);
     var joined =
         (ConsumerGroupHeartbeatResponseData)
             cluster.connectKafkaClient().callApi(join.setMemberId("restarted"), 1);
@@ -72,7 +69,7 @@ class AbsentTopicFailoverTest {
         (ConsumerGroupHeartbeatResponseData)
             cluster.connectKafkaClient().callApi(join.setMemberEpoch(joined.memberEpoch()), 1);
 
-    assertThat(Errors.forCode(response.errorCode())).isIn(Errors.NONE, Errors.UNKNOWN_MEMBER_ID);
+    assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -85,14 +82,11 @@ class AbsentTopicFailoverTest {
     var process = cluster.getCoordinator().getMachine().getProcess();
     process.setPaused(true);
     cluster.simulator.runFor(Duration.ofSeconds(20));
-    assertThat(sendKip848Heartbeat(join)).isEqualTo(Errors.NONE);
     assertThat(sendKip848Heartbeat(join.duplicate().setMemberEpoch(-2))).isEqualTo(Errors.NONE);
     process.setPaused(false);
     cluster.simulator.runFor(Duration.ofSeconds(5));
 
     join.setMemberId("restarted");
-    assertThat(sendKip848Heartbeat(join)).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    cluster.simulator.runFor(Duration.ofSeconds(27));
     assertThat(sendKip848Heartbeat(join)).isEqualTo(Errors.NONE);
     assertThat(sendKip848Heartbeat(join.setMemberId("duplicate")))
         .isEqualTo(Errors.UNRELEASED_INSTANCE_ID);
@@ -134,10 +128,9 @@ class AbsentTopicFailoverTest {
     process.setPaused(true);
     cluster.simulator.runFor(Duration.ofSeconds(20));
     member.reconnect(JAVA);
-    assertThat(member.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
     topicChange.run();
-    member.memberId = "";
-    member.takeRanges(TOPIC, rangeCount);
+    member.restartStaticLeader(JAVA);
     process.setPaused(false);
     cluster.simulator.runFor(Duration.ofSeconds(10));
     member.reconnect(JAVA);

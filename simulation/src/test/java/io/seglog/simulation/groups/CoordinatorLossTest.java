@@ -68,7 +68,7 @@ class CoordinatorLossTest {
         ClassicJoins.createJoin(worker, "connect", "sessioned").setSessionTimeoutMs(10_000), 5);
     worker.awaitJoin();
     worker.syncGroup(new byte[0]);
-    awaitGroupCopy(worker);
+    verifyStableMember(worker);
     SimulatedBroker coordinator = cluster.getCoordinator();
     List<SimulatedBroker> majority =
         List.of(coordinator, cluster.brokers.getBrokers().get((coordinator.getId() + 1) % 3));
@@ -93,7 +93,7 @@ class CoordinatorLossTest {
         () -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
     Errors error = sendHeartbeatAfterFailover(worker);
 
-    assertAll(() -> assertThat(error).isIn(Errors.NONE, Errors.REBALANCE_IN_PROGRESS));
+    assertThat(error).isEqualTo(Errors.NONE);
   }
 
   /** Without an offset, the member applies {@code auto.offset.reset}. */
@@ -105,7 +105,7 @@ class CoordinatorLossTest {
     cluster.simulator.runFor(Duration.ofSeconds(6));
     assertThat(member.takeRanges(TOPIC, 1)).isEmpty();
     assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
-    awaitGroupCopy(member);
+    verifyStableMember(member);
     assertThat(fetchKafkaOffset()).isZero();
 
     cluster.getCoordinator().getMachine().killProcess();
@@ -134,15 +134,13 @@ class CoordinatorLossTest {
         () -> assertThat(error).isIn(Errors.NOT_COORDINATOR, Errors.COORDINATOR_NOT_AVAILABLE));
   }
 
-  /** No shard can tell whether the crashed coordinator had removed the member. */
   @Test
-  void refusesCommitOfMemberRestoredWithoutTopics() {
+  void acceptsCommitOfMemberRestoredWithoutTopics() {
     ClassicMember worker = startConnectWorker();
     cluster.getCoordinator().getMachine().killProcess();
     assertThat(sendHeartbeatAfterFailover(worker)).isEqualTo(Errors.NONE);
 
-    assertThat(worker.commitOffset(TOPIC, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
-    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+    assertThat(worker.commitOffset(TOPIC, 1)).isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -222,7 +220,7 @@ class CoordinatorLossTest {
   private ClassicMember startConsumer(String library) {
     var member = new ClassicMember(cluster, library, TOPIC);
     assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
-    awaitGroupCopy(member);
+    verifyStableMember(member);
     return member;
   }
 
@@ -231,7 +229,7 @@ class CoordinatorLossTest {
     worker.client.sendRequest(ClassicJoins.createJoin(worker, "connect", "sessioned"), 5);
     worker.awaitJoin();
     worker.syncGroup(new byte[0]);
-    awaitGroupCopy(worker);
+    verifyStableMember(worker);
     return worker;
   }
 
@@ -245,7 +243,7 @@ class CoordinatorLossTest {
     return partition.committedOffset();
   }
 
-  private void awaitGroupCopy(ClassicMember member) {
+  private void verifyStableMember(ClassicMember member) {
     cluster.simulator.runFor(Duration.ofSeconds(6));
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
   }

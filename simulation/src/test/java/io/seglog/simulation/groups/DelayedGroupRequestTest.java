@@ -229,6 +229,7 @@ class DelayedGroupRequestTest {
     member.awaitRangeCount(1);
     member.commitOffset(5);
     member.machine.killProcess();
+    cluster.removeStoredMembers();
     cluster.getCoordinator().getMachine().killProcess();
     cluster.simulator.runFor(Duration.ofSeconds(10));
 

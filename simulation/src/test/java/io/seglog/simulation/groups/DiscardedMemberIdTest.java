@@ -6,6 +6,8 @@ import java.time.Duration;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Java 2.2 and kafka-python 2.0 discard their member id if a commit reports a rebalance. */
 class DiscardedMemberIdTest {
@@ -15,14 +17,14 @@ class DiscardedMemberIdTest {
   private final GroupCluster cluster = new GroupCluster(1, 9, "64MiB");
 
   @Test
-  void completesRebalanceWithoutDiscardedMemberId() {
+  void completesRebalanceAtTimeoutOfDiscardedMemberId() {
     ClassicMember member = startMemberAndStopShard();
 
     if (member.commitOffset(TOPIC, 0) == Errors.REBALANCE_IN_PROGRESS) {
       member.memberId = "";
     }
     member.client.sendRequest(member.createJoin(), KAFKA_PYTHON_JOIN_VERSION);
-    cluster.simulator.runFor(Duration.ofSeconds(5));
+    cluster.simulator.runFor(Duration.ofSeconds(61));
 
     assertThat(member.client.hasResponse()).as("the join has a response").isTrue();
   }
@@ -37,8 +39,9 @@ class DiscardedMemberIdTest {
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
-  @Test
-  void keepsRefusedMemberWhoseClientIdExtendsThatOfOlderClient() {
+  @ParameterizedTest
+  @ValueSource(strings = {"billing", "billing-1"})
+  void keepsRefusedMemberWhenOlderClientJoins(String clientId) {
     int shardId = cluster.createTopic(TOPIC, 1).getShardId();
     ClassicMember member = createUnjoinedMember("billing-1");
     member.memberId =
@@ -47,7 +50,7 @@ class DiscardedMemberIdTest {
     stopShard(shardId);
     assertThat(member.commitOffset(TOPIC, 0)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
 
-    ClassicMember other = createUnjoinedMember("billing");
+    ClassicMember other = createUnjoinedMember(clientId);
     other.client.sendRequest(other.createJoin(), KAFKA_PYTHON_JOIN_VERSION);
     cluster.simulator.runFor(Duration.ofSeconds(1));
 

@@ -40,6 +40,7 @@ class ExternalCommitTest {
     member.awaitRangeCount(1);
     member.commitOffset(5);
     member.machine.killProcess();
+    cluster.removeStoredMembers();
     cluster.getCoordinator().getMachine().killProcess();
     cluster.simulator.runFor(Duration.ofSeconds(10));
 
@@ -179,6 +180,7 @@ class ExternalCommitTest {
     member.awaitRangeCount(1);
     member.commitOffset(5);
     member.machine.killProcess();
+    cluster.removeStoredMembers();
     pauseCoordinator();
   }
 

@@ -16,6 +16,7 @@ import io.seglog.groups.GroupService;
 import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.metadata.state.GroupStateTable;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -30,8 +31,12 @@ import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.GroupStateKey;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.protocol.message.WriteGroupState;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
@@ -101,6 +106,15 @@ final class GroupCluster {
       runUntil(() -> getRanges().size() == expectedCount);
     }
 
+    /** Returns the member's id and its epoch on the coordinator, for {@link #sendCommit}. */
+    CommittingMember.Builder createSender() {
+      var sender = CommittingMember.newBuilder().setMemberId(assignment.memberId());
+      describeConsumerGroup().members().stream()
+          .filter(member -> member.memberId().equals(sender.getMemberId()))
+          .forEach(member -> sender.setEpoch(member.memberEpoch()));
+      return sender;
+    }
+
     /** Commits {@code offset} in every assigned range, in one attempt. */
     Result<GroupOffsetsResponse> commitOffset(long offset) {
       Map<TopicRange, Long> offsets =
@@ -162,6 +176,18 @@ final class GroupCluster {
   void setState(SimulatedBroker broker, BrokerState state) {
     broker.findMembership().orElseThrow().setLocalState(state);
     simulator.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Removes the group's entry from its shard, as an eviction or a recovery would. */
+  void removeStoredMembers() {
+    var removal =
+        WriteGroupState.newBuilder()
+            .setKey(GroupStateKey.newBuilder().setGroup(GROUP))
+            .setExpectedEpoch(GroupStateTable.ANY_EPOCH)
+            .setRemovesEntry(true);
+    Operation operation = Operation.newBuilder().setWriteGroupState(removal).build();
+    this.<OperationResult>awaitValue(callback ->
+        getControlLoop().router().submitOperation(operation, TIMEOUT.toNanos(), callback));
   }
 
   /** Starts a shutdown that ends the process. */

@@ -12,6 +12,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupFetchRequest;
@@ -53,6 +54,7 @@ class GroupFaultTest {
     TestMember member = cluster.addMember("clicks");
     member.awaitRangeCount(1);
     String oldMemberId = member.assignment.memberId();
+    CommittingMember sender = member.createSender().build();
     ControlLoop other = cluster.getControlLoop();
     OffsetSession session =
         cluster.awaitValue(callback ->
@@ -74,10 +76,11 @@ class GroupFaultTest {
       cluster.drainCoordinator();
     }
     // A coordinator that is fenced during a commit cannot tell whether it was stored.
-    assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.TIMEOUT);
-    assertThat(GroupCluster.findError(member.commitOffset(10))).contains(ErrorCode.UNKNOWN_MEMBER);
+    assertThat(cluster.sendCommit(sender, "clicks", 10))
+        .contains(movesCoordinator ? ErrorCode.UNKNOWN_MEMBER : ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(cluster.sendCommit(sender, "clicks", 10)).contains(ErrorCode.UNKNOWN_MEMBER);
     assertThat(cluster.fetchOffsets("clicks")).containsExactly(20L);
-    assertThat(cluster.getCoordinatorMetric("group_coordinator_fences")).isOne();
+    assertThat(cluster.getCoordinatorMetric("group_coordinator_fences")).isPositive();
     cluster.runUntil(
         () -> !member.assignment.memberId().equals(oldMemberId) && !member.getRanges().isEmpty());
     assertThat(member.commitOffset(30).isSuccess()).isTrue();

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupName;
 import io.seglog.simulation.SimulatedKafkaClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -36,10 +37,11 @@ class GroupMemoryPressureTest {
             ? GroupRequests.createJoin().setSubscribedTopicRegex("orders-.*")
             : GroupRequests.createJoin().setSubscribedTopicNames(topics);
     assertThat(sendHeartbeats(client, heartbeat, 5)).isOne();
+    var commits = new ArrayList<GroupCommitRequest>();
     for (int index = 0; index < 60; index++) {
       if (getCoordinatorId("idle-" + index) == getCoordinatorId(GroupCluster.GROUP)) {
-        cluster.callMethod(
-            GroupMethods.COMMIT_OFFSETS, createCommit("idle-" + index, List.of("other")));
+        commits.add(createCommit("idle-" + index, List.of("other")));
+        cluster.callMethod(GroupMethods.COMMIT_OFFSETS, commits.getLast());
       }
       if (cluster.getCoordinatorMetric("group_memory_bytes") > 200 << 10) {
         break;
@@ -47,8 +49,11 @@ class GroupMemoryPressureTest {
     }
     cluster.createTopic(topics.getLast(), 150);
 
-    assertThat(sendHeartbeats(client, heartbeat, 45)).isOne();
-    assertThat(sendHeartbeats(client, heartbeat, 60)).isEqualTo(2);
+    for (int round = 0; round < 15; round++) {
+      commits.forEach(commit -> cluster.callMethod(GroupMethods.COMMIT_OFFSETS, commit));
+      assertThat(sendHeartbeats(client, heartbeat, 3)).isOne();
+    }
+    assertThat(sendHeartbeats(client, heartbeat, 45)).isEqualTo(2);
   }
 
   @Test

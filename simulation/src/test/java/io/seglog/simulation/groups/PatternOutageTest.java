@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,8 +129,33 @@ class PatternOutageTest {
         .isTrue();
   }
 
+  /** No broker knows yet that the coordinator is dead. */
   @Test
-  void omitsDeletedTopicOfGroupCopyIfReplicaListsNoTopics() {
+  void keepsTopicInPatternRightAfterCoordinatorFails() {
+    killBrokers(voterIds);
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    SimulatedBroker other =
+        cluster.brokers.getBrokers().stream()
+            .filter(broker -> broker.isReady() && !broker.equals(coordinator))
+            .findFirst()
+            .orElseThrow();
+    coordinator.getMachine().killProcess();
+
+    assertThat(isTopicListedWithPartitions(cluster.connectKafkaClient(other, JAVA))).isTrue();
+  }
+
+  /** A consumer's listing includes the topics of groups, so the successor must have loaded its. */
+  @Test
+  void omitsDeletedTopicOfRestoredGroupIfNoReplicaAnswers() {
+    deleteTopicAfterCoordinatorFailure();
+    cluster.simulator.runFor(Duration.ofSeconds(5)); // A group looks its topics up this often.
+    killBrokers(voterIds);
+
+    assertThat(isTopicListedWithPartitions()).isFalse();
+  }
+
+  @Test
+  void omitsDeletedTopicOfRestoredGroupIfReplicaListsNoTopics() {
     deleteTopicAfterCoordinatorFailure();
     killBrokers(voterIds.subList(1, voterIds.size()));
 
@@ -137,7 +163,7 @@ class PatternOutageTest {
   }
 
   @Test
-  void omitsDeletedTopicOfGroupCopyForAdminClient() {
+  void omitsDeletedTopicOfRestoredGroupForAdminClient() {
     deleteTopicAfterCoordinatorFailure();
     killBrokers(voterIds);
     SimulatedKafkaClient client = cluster.connectKafkaClient(JAVA);
@@ -172,9 +198,12 @@ class PatternOutageTest {
   }
 
   private boolean isTopicListedWithPartitions() {
+    return isTopicListedWithPartitions(cluster.connectKafkaClient(JAVA));
+  }
+
+  private boolean isTopicListedWithPartitions(SimulatedKafkaClient client) {
     var listing =
-        (MetadataResponseData)
-            cluster.connectKafkaClient(JAVA).callApi(new MetadataRequestData().setTopics(null), 12);
+        (MetadataResponseData) client.callApi(new MetadataRequestData().setTopics(null), 12);
     return listing.topics().stream()
         .anyMatch(entry -> entry.name().equals(topic) && !entry.partitions().isEmpty());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.group.GroupSession;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.GroupMember;
 import io.seglog.runtime.simulated.SimulatedNetwork;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.groups.GroupCluster.TestMember;
@@ -13,10 +14,12 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A group returns to its first coordinator, and the request or the snapshot is late or lost. */
-class SlowHandoverTest {
+/**
+ * A group returns to its first coordinator, and the request to load it or its response is late or
+ * lost.
+ */
+class SlowMoveTest {
   private static final String TOPIC = "clicks";
 
   private final GroupCluster cluster = new GroupCluster(4);
@@ -26,7 +29,7 @@ class SlowHandoverTest {
   private final SimulatedBroker receiver;
   private final SimulatedBroker holder;
 
-  SlowHandoverTest() {
+  SlowMoveTest() {
     cluster.createTopic(TOPIC, 4);
     members = List.of(cluster.addMember(TOPIC), cluster.addMember(TOPIC));
     members.forEach(member -> member.awaitRangeCount(2));
@@ -38,7 +41,7 @@ class SlowHandoverTest {
   }
 
   @Test
-  void keepsMembersIfConnectionResetLosesSnapshot() {
+  void keepsMembersIfConnectionsAreReset() {
     awaitRelease();
     network.resetConnections(getHostName(receiver), 1);
 
@@ -46,9 +49,8 @@ class SlowHandoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4500, 10_000})
-  void keepsMembersIfSnapshotIsLate(int delayMillis) {
-    awaitRelease();
+  @ValueSource(ints = {4500, 10_000, 25_000})
+  void keepsMembersIfHolderCannotSend(int delayMillis) {
     blockLink(holder, receiver, Duration.ofMillis(delayMillis));
 
     assertMembersKept();
@@ -56,25 +58,14 @@ class SlowHandoverTest {
 
   @ParameterizedTest
   @ValueSource(ints = {4500, 10_000})
-  void keepsMembersIfRequestIsLate(int delayMillis) {
+  void keepsMembersIfReceiverCannotSend(int delayMillis) {
     blockLink(receiver, holder, Duration.ofMillis(delayMillis));
 
     assertMembersKept();
   }
 
   @Test
-  void letsMembersJoinAgainIfHolderStaysUnreachable() {
-    awaitRelease();
-    blockLink(holder, receiver, Duration.ofSeconds(25));
-
-    assertThat(members)
-        .allMatch(member -> !assignments.contains(member.assignment))
-        .allMatch(member -> member.getRanges().size() == 2);
-  }
-
-  /** The receiver may have used the first snapshot, so its next request must not get it again. */
-  @Test
-  void returnsNoSnapshotToRestartedReceiver() {
+  void restoresOnlyLatestMembersOnRestartedReceiver() {
     cluster.runUntil(() -> holdsGroup(receiver));
     TestMember survivor = members.getFirst();
     members.getLast().session.leaveGroup(() -> {});
@@ -83,13 +74,12 @@ class SlowHandoverTest {
     receiver.restartProcess();
     cluster.runUntil(receiver::isReady);
 
-    assertThat(cluster.describeGroup().getMembersList()).isEmpty();
+    assertThat(cluster.describeGroup().getMembersList())
+        .extracting(GroupMember::getMemberId)
+        .containsExactly(survivor.assignment.memberId());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K20: the holder cannot know whether a dead receiver has used the snapshot",
-      withExceptions = AssertionError.class)
   void keepsMembersIfReceiverIsPausedUntilDeclaredDead() {
     awaitRelease();
     receiver.getMachine().getProcess().setPaused(true);

@@ -24,13 +24,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Planned moves of a coordinator, with native members. */
 @ParameterizedClass(name = "seed={0}")
 @MethodSource("generateSeeds")
-class GroupHandoverTest {
+class GroupMoveTest {
   private static final String TOPIC = "clicks";
 
   private final GroupCluster cluster;
   private final List<TestMember> members = new ArrayList<>();
 
-  GroupHandoverTest(long seed) {
+  GroupMoveTest(long seed) {
     cluster = new GroupCluster(seed, 4, "64MiB");
     cluster.createTopic(TOPIC, 4);
   }
@@ -38,8 +38,6 @@ class GroupHandoverTest {
   @Test
   void keepsMembersThroughRollingRestart() {
     startGroups(8);
-    // An established broker asks only the brokers that rank above it.
-    cluster.simulator.runFor(Duration.ofMinutes(2));
     assertUndisturbed(() -> {
       for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
         cluster.stopGracefully(broker);
@@ -124,16 +122,17 @@ class GroupHandoverTest {
     assertThat(second.getRanges()).doesNotContainAnyElementsOf(first.getRanges());
   }
 
-  /** The paused broker returns with an outdated copy of the group. */
+  /** The paused broker returns with an outdated group in its memory. */
   @Test
-  void prefersUnfencedCopyOfGroup() {
-    TestMember member = cluster.addMember(TOPIC);
-    member.awaitRangeCount(4);
-    String oldMemberId = member.assignment.memberId();
+  void loadsGroupAgainAfterPause() {
+    TestMember leaver = cluster.addMember(TOPIC);
+    leaver.awaitRangeCount(4);
     SimulatedBroker paused = cluster.getCoordinator();
     paused.getMachine().getProcess().setPaused(true);
-    cluster.runUntil(
-        () -> !member.assignment.memberId().equals(oldMemberId) && member.getRanges().size() == 4);
+    cluster.simulator.runFor(Duration.ofSeconds(8));
+    leaver.session.leaveGroup(() -> {});
+    TestMember member = cluster.addMember(TOPIC);
+    member.awaitRangeCount(4);
     member.machine.getProcess().setPaused(true);
 
     paused.getMachine().getProcess().setPaused(false);
