@@ -9,7 +9,7 @@ public final class KafkaSettings {
       Setting.ofBoolean(
           "kafka.auto.create.topics",
           false,
-          "Whether a Kafka client's metadata request, or a KafkaJS send, creates a missing topic."
+          "Whether a Kafka client's metadata request creates a missing topic."
               + " Off, because a typing error or a running client would create or recreate"
               + " topics.");
   public static final Setting<Integer> DEFAULT_PARTITION_COUNT =

@@ -161,7 +161,11 @@ class GatewayProduceTest {
     sendBatch(createBatch("first"), KAFKAJS_VERSION, 0);
     fixture.runSeconds(2);
 
-    assertThat(produceBatch(createBatch("second"))).isEqualTo(Errors.NONE);
+    // This client sends nothing after the end of the stream.
+    sendBatch(createBatch("second"), KAFKAJS_VERSION, 0);
+    fixture.runSeconds(1);
+
+    assertThat(topic.storedValues).containsExactly("first", "second");
   }
 
   /** The first attempt stores "a", and gets a retriable error for a partition that is absent. */

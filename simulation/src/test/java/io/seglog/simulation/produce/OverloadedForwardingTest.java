@@ -1,0 +1,70 @@
+package io.seglog.simulation.produce;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.replication.ReplicationSettings;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.guarantees.KafkaTopicProbe;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+class OverloadedForwardingTest {
+  private static final int BATCH_COUNT = 20;
+  private static final String PADDING = " ".repeat(900_000);
+
+  private final ClusterFixture fixture =
+      new ClusterFixture(
+          5, settings -> settings.withValue(ReplicationSettings.BUFFER_BYTES, "1MiB"));
+  private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, ClusterFixture.TOPIC);
+
+  /** Only a producer id makes the retry of the unanswered attempt safe. */
+  @Test
+  void storesBatchesWithoutAcknowledgementsOnceIfOverloadedLeaderStopsResponding() {
+    SimulatedBroker leader = topic.findLeader();
+    // One broker's window of forwarded batches does not overload a leader.
+    List<SimulatedKafkaClient> connections =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> !broker.equals(leader))
+            .map(broker -> topic.connectTo(broker, ""))
+            .toList();
+    connections.getFirst().callApi(topic.createRequest(-1, createBatch(0)), 7);
+    connections.forEach(SimulatedKafkaClient::pauseReading);
+    setDiskLatency(Duration.ofMillis(50));
+    for (int index = 1; index < BATCH_COUNT; index++) {
+      connections
+          .get(index % connections.size())
+          .sendRequest(topic.createRequest(0, createBatch(index)), 7);
+    }
+    fixture.simulator.runUntil(
+        () -> fixture.sumCounter("replication_overloaded_appends") > 0, Duration.ofSeconds(5));
+    fixture.simulator.runFor(Duration.ofMillis(10));
+
+    ClusterFixture.setPaused(List.of(leader), true);
+    setDiskLatency(Duration.ofMillis(1));
+    fixture.runSeconds(20);
+
+    topic.startReading();
+    fixture.runSeconds(10);
+    assertThat(topic.storedValues.stream().map(value -> Integer.valueOf(value.strip())))
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(0, BATCH_COUNT).boxed().toList());
+  }
+
+  private void setDiskLatency(Duration latency) {
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      broker.getMachine().getDisk().setLatency(latency, latency.plusMillis(1));
+    }
+  }
+
+  private static MemoryRecords createBatch(int index) {
+    return MemoryRecords.withRecords(
+        Compression.NONE, new SimpleRecord(1, (index + PADDING).getBytes(UTF_8)));
+  }
+}
