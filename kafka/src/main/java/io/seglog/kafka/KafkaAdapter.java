@@ -77,7 +77,7 @@ final class KafkaAdapter {
     this.pauseDetector = pauseDetector;
     isolationCheck = broker::isIsolated;
     var context = new AdapterContext(broker, localLoop, pauseDetector);
-    new GroupApis(registry, context.getEventLoop(), broker.groups(), pauseDetector).registerApis();
+    new GroupApis(registry, context).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
     this.smallProduceMemory = smallProduceMemory;

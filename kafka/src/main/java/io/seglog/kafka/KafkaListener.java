@@ -8,6 +8,8 @@ import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.FrameGate;
 import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.kafka.gateway.GatewayMethods;
+import io.seglog.kafka.group.ForwardedRequestHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.FailedSends;
 import io.seglog.kafka.produce.LocalAppender;
@@ -73,8 +75,16 @@ public final class KafkaListener {
             localAppenders[loop.context().loopIndex()] = localAppender;
             localAppender.registerReceiver();
             redirectedBatches.registerReceiver(loop);
+            loop.remoteRanges().registerHandlers();
           });
     }
+    broker
+        .controlRpc()
+        .registerMethod(
+            GatewayMethods.FORWARD_GROUP_REQUEST,
+            call ->
+                new ForwardedRequestHandler(broker.groups(), broker.requestMemory())
+                    .handleRequest(call.getRequest(), call::sendResult));
   }
 
   /** Loads Kafka's classes, which would otherwise stop a loop at its first connection or group. */

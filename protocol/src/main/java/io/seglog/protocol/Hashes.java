@@ -14,6 +14,11 @@ public final class Hashes {
     return (int) checksum.getValue();
   }
 
+  /** Ranks a broker for a key in rendezvous hashing. {@code keyHash} must have mixed bits. */
+  public static long computeRendezvousScore(long keyHash, int brokerId) {
+    return mixBits(keyHash + brokerId);
+  }
+
   /** The SplitMix64 finalizer: a bijection in which each input bit affects every output bit. */
   public static long mixBits(long value) {
     value = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;

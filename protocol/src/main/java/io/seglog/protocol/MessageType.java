@@ -71,6 +71,11 @@ public enum MessageType {
   // 179 was SUSPEND_HEARTBEATS. Its senders continue their heartbeats when it is refused.
   PUBLISH_OFFSETS(185),
 
+  // Gateways of Kafka clients.
+  WATCH_RANGE(180),
+  RANGE_NOTICES(181),
+  FORWARD_GROUP_REQUEST(182),
+
   // Replica maintenance.
   DELETE_REPLICAS(190),
   REPAIR(191),

@@ -245,6 +245,7 @@ final class BrokerStartup {
             dataLoops,
             control.membership().getShardMap(),
             control.environment().eventLoop(),
+            control.rpc(),
             control.groups(),
             context.requestMemory(),
             context.security()),

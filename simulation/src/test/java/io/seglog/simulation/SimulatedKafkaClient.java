@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
@@ -35,6 +36,10 @@ import org.apache.kafka.common.requests.RequestHeader;
 public final class SimulatedKafkaClient implements ConnectionHandler {
   public static final String JAVA = "apache-kafka-java";
 
+  /** Stands for any library that sends no software name. */
+  public static final String UNNAMED = "unnamed";
+
+  private static final Set<String> UNNAMED_LIBRARIES = Set.of("", UNNAMED, "kafkajs", "aiokafka");
   private static final int FETCH_VERSION = 12;
 
   private final Simulator simulator;
@@ -53,11 +58,15 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
       SimulatedBroker broker,
       String softwareName) {
     this(cluster, environment, broker);
-    callApi(
-        new ApiVersionsRequestData()
-            .setClientSoftwareName(softwareName)
-            .setClientSoftwareVersion("1"),
-        3);
+    if (UNNAMED_LIBRARIES.contains(softwareName)) {
+      callApi(new ApiVersionsRequestData(), 0);
+    } else {
+      callApi(
+          new ApiVersionsRequestData()
+              .setClientSoftwareName(softwareName)
+              .setClientSoftwareVersion("1"),
+          3);
+    }
   }
 
   /** Sends no ApiVersions request, like the further connections of kafka-python and KafkaJS. */

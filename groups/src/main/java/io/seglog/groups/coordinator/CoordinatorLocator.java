@@ -88,6 +88,6 @@ public record CoordinatorLocator(
   }
 
   private static long computeScore(long groupHash, Member member) {
-    return Hashes.mixBits(groupHash + member.getBrokerId()) >>> 1;
+    return Hashes.computeRendezvousScore(groupHash, member.getBrokerId()) >>> 1;
   }
 }

@@ -1,7 +1,9 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.kafka.gateway.GatewaySelector;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.MetadataService;
@@ -39,7 +41,7 @@ public record AdapterContext(
 
   /** Returns this loop's share of {@link KafkaSettings#MEMORY_BYTES}. */
   public long getLoopMemoryBytes() {
-    return getSettings().getValue(KafkaSettings.MEMORY_BYTES) / broker.dataLoops().size();
+    return RangeServices.getLoopMemoryBytes(localLoop.context());
   }
 
   public LongAdder registerCounter(String name, String help) {
@@ -54,6 +56,19 @@ public record AdapterContext(
 
   public Membership getMembership() {
     return localLoop.context().membership();
+  }
+
+  public GatewaySelector createGatewaySelector(KafkaCall<?> call) {
+    return new GatewaySelector(
+        getMembership(),
+        call.getConnection().getRemoteAddress().host(),
+        call.getHeader().clientId());
+  }
+
+  /** Returns whether this broker is the gateway of {@code call}, and should no longer be. */
+  public boolean shouldReleaseClient(KafkaCall<?> call) {
+    return call.getConnection().getProfile().usesGateway()
+        && createGatewaySelector(call).shouldReleaseClient();
   }
 
   public MetadataService getMetadata() {

@@ -4,6 +4,7 @@ import io.seglog.groups.GroupService;
 import io.seglog.membership.ShardMap;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public record BrokerServices(
     List<RangeServices> dataLoops,
     ShardMap shardMap,
     EventLoop controlLoop,
+    RpcNode controlRpc,
     GroupService groups,
     MemoryBudget requestMemory,
     @Nullable BrokerSecurity security) {

@@ -1,6 +1,7 @@
 package io.seglog.kafka.cluster;
 
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.gateway.RemoteRanges;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.RangeReader;
@@ -8,14 +9,23 @@ import io.seglog.runtime.EventLoop;
 
 /** The services of one data loop, which only that loop may call. */
 public record RangeServices(
-    DataLoopContext context, RangeLeaders leaders, RangeReader reader, ReadMemory readMemory) {
+    DataLoopContext context,
+    RangeLeaders leaders,
+    RangeReader reader,
+    ReadMemory readMemory,
+    RemoteRanges remoteRanges) {
   public RangeServices(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
     this(
         context,
         leaders,
         reader,
-        new ReadMemory(
-            context.settings().getValue(KafkaSettings.MEMORY_BYTES) / context.loopCount()));
+        new ReadMemory(getLoopMemoryBytes(context)),
+        new RemoteRanges(context, leaders, reader, getLoopMemoryBytes(context)));
+  }
+
+  /** Returns one loop's share of {@link KafkaSettings#MEMORY_BYTES}. */
+  static long getLoopMemoryBytes(DataLoopContext context) {
+    return context.settings().getValue(KafkaSettings.MEMORY_BYTES) / context.loopCount();
   }
 
   public EventLoop getEventLoop() {

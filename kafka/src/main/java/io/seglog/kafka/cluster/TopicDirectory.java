@@ -33,14 +33,11 @@ public final class TopicDirectory {
   private final LruCache<String, CachedTopic> topicsByName;
   private final @Nullable TopicAuthorizer authorizer;
   private final Permission permission;
-  private final ConsumerPositions consumerPositions;
 
   public TopicDirectory(AdapterContext context) {
     this.context = context;
     authorizer = null;
     permission = Permission.DESCRIBE;
-    consumerPositions =
-        new ConsumerPositions(context.getEnvironment(), context.getLoopMemoryBytes() / 2);
     shardMonitor =
         new ShardMonitor(
             context.getEnvironment(), context.getMetadata(), "kafka_shortened_lookups");
@@ -55,17 +52,12 @@ public final class TopicDirectory {
     this.authorizer = authorizer;
     this.permission = permission;
     context = shared.context;
-    consumerPositions = shared.consumerPositions;
     shardMonitor = shared.shardMonitor;
     topicsByName = shared.topicsByName;
   }
 
   public static long estimateHeapBytes(TopicInfo topic) {
     return BYTES_PER_TOPIC + (long) BYTES_PER_ROUTE * topic.getRoutesCount();
-  }
-
-  public ConsumerPositions getConsumerPositions() {
-    return consumerPositions;
   }
 
   public ShardMonitor getShardMonitor() {

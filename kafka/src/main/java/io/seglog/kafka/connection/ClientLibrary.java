@@ -1,11 +1,12 @@
 package io.seglog.kafka.connection;
 
+import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.requests.ProduceRequest;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** The definition of each client library. {@link ClientProfile} has their behaviors. */
-public enum ClientLibrary {
+enum ClientLibrary {
   JAVA,
   LIBRDKAFKA,
   SARAMA,
@@ -20,11 +21,18 @@ public enum ClientLibrary {
   UNNAMED,
 
   /** The first connection of a KafkaJS client. Its others send no ApiVersions request. */
-  KAFKAJS_BOOTSTRAP;
+  KAFKAJS_BOOTSTRAP,
 
-  public static final int MAX_KAFKAJS_VERSION = 7;
+  /** The connection on which a KafkaJS consumer has joined its group or commits. */
+  KAFKAJS_MEMBER;
+
+  static final int KAFKAJS_PRODUCE_VERSION = 7;
+  static final int KAFKAJS_FIND_COORDINATOR_VERSION = 2;
 
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
+  private static final int KAFKAJS_SYNC_GROUP_VERSION = 3;
+  private static final int KAFKAJS_OFFSET_FETCH_VERSION = 4;
+  private static final int KAFKAJS_OFFSET_COMMIT_VERSION = 5;
 
   static ClientLibrary identifyLibrary(RequestHeader header, ApiVersionsRequestData request) {
     // Java 2.0 sends the same version, but numbers an application's request before it connects.
@@ -47,18 +55,18 @@ public enum ClientLibrary {
     };
   }
 
-  public boolean handlesAllRetries() {
-    return this == JAVA || this == LIBRDKAFKA;
-  }
-
-  public boolean mayBeKafkaJs(ProduceRequest request) {
-    return !handlesAllRetries() && this != SARAMA && request.version() <= MAX_KAFKAJS_VERSION;
-  }
-
-  public boolean needsBrokerRetries(ProduceRequest request) {
-    return request.acks() == 0
-        || mayBeKafkaJs(request)
-        || this == UNNAMED
-        || this == KAFKAJS_BOOTSTRAP;
+  /**
+   * Returns whether a request without a software name is of a KafkaJS member. No other known
+   * library has its OffsetCommit version, or combines its SyncGroup and OffsetFetch versions.
+   */
+  static boolean isKafkaJsMember(RequestHeader header, Map<ApiKeys, Short> versionsByApi) {
+    return switch (header.apiKey()) {
+      case OFFSET_COMMIT -> header.apiVersion() == KAFKAJS_OFFSET_COMMIT_VERSION;
+      case OFFSET_FETCH ->
+          header.apiVersion() == KAFKAJS_OFFSET_FETCH_VERSION
+              && versionsByApi.getOrDefault(ApiKeys.SYNC_GROUP, (short) -1)
+                  == KAFKAJS_SYNC_GROUP_VERSION;
+      default -> false;
+    };
   }
 }

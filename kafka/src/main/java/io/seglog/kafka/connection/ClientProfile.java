@@ -2,18 +2,21 @@ package io.seglog.kafka.connection;
 
 import static io.seglog.kafka.connection.ClientLibrary.JAVA;
 import static io.seglog.kafka.connection.ClientLibrary.KAFKAJS_BOOTSTRAP;
+import static io.seglog.kafka.connection.ClientLibrary.KAFKAJS_MEMBER;
 import static io.seglog.kafka.connection.ClientLibrary.LIBRDKAFKA;
 import static io.seglog.kafka.connection.ClientLibrary.SARAMA;
 import static io.seglog.kafka.connection.ClientLibrary.UNNAMED;
 
+import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * How the client library of one connection behaves, where libraries differ. It derives only from
- * the ApiVersions request, which has nothing that an application usually sets. Immutable.
+ * the software name and the API versions, never from the client id. Immutable.
  */
 public final class ClientProfile {
   /** The profile of a connection without an ApiVersions request. */
@@ -22,8 +25,9 @@ public final class ClientProfile {
   /** The first Metadata version that can forbid the creation of topics. */
   public static final int FIRST_AUTO_CREATION_VERSION = 4;
 
-  private static final int KAFKAJS_PRODUCE_VERSION = 7;
   private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
+
+  private static final ClientProfile KAFKAJS_MEMBER_PROFILE = new ClientProfile(KAFKAJS_MEMBER);
 
   private final ClientLibrary library;
 
@@ -33,6 +37,17 @@ public final class ClientProfile {
 
   public static ClientProfile fromHandshake(RequestHeader header, ApiVersionsRequestData request) {
     return new ClientProfile(ClientLibrary.identifyLibrary(header, request));
+  }
+
+  /**
+   * Returns the connection's profile from a request on. Only group behaviors can change.
+   *
+   * @param versionsByApi the versions of the connection's earlier requests
+   */
+  ClientProfile refineByRequest(RequestHeader header, Map<ApiKeys, Short> versionsByApi) {
+    return usesGateway() && ClientLibrary.isKafkaJsMember(header, versionsByApi)
+        ? KAFKAJS_MEMBER_PROFILE
+        : this;
   }
 
   ClientLibrary getLibrary() {
@@ -45,7 +60,7 @@ public final class ClientProfile {
    * rejoins its group when a leader moves. No request tells it from the other unnamed libraries.
    */
   public boolean usesGateway() {
-    return library == UNNAMED || library == KAFKAJS_BOOTSTRAP;
+    return library == UNNAMED || library == KAFKAJS_BOOTSTRAP || library == KAFKAJS_MEMBER;
   }
 
   /** Returns whether the library is known to recover from every retriable error without loss. */
@@ -98,7 +113,7 @@ public final class ClientProfile {
    * its Produce version tells it from some of the other unnamed libraries.
    */
   public boolean mayReuseSequences(ProduceRequest request) {
-    return usesGateway() && request.version() == KAFKAJS_PRODUCE_VERSION;
+    return usesGateway() && request.version() == ClientLibrary.KAFKAJS_PRODUCE_VERSION;
   }
 
   /** kafka-python discards a response that it reads together with the end of the stream. */
@@ -205,6 +220,21 @@ public final class ClientProfile {
    */
   public boolean retriesInvalidCoordinatorRequest() {
     return library == LIBRDKAFKA;
+  }
+
+  /**
+   * Returns whether FindCoordinator names the gateway. KafkaJS then fetches a group's offsets and
+   * resolves the missing ones on one connection, and sees no coordinator fail. The libraries with
+   * an older request version would gain nothing from the extra hop.
+   */
+  public boolean usesGatewayAsCoordinator(short findCoordinatorVersion) {
+    return usesGateway()
+        && findCoordinatorVersion >= ClientLibrary.KAFKAJS_FIND_COORDINATOR_VERSION;
+  }
+
+  /** KafkaJS keeps its coordinator until it joins again, which NOT_COORDINATOR makes it do. */
+  public boolean findsCoordinatorOnlyToJoin() {
+    return library == KAFKAJS_MEMBER;
   }
 
   /** Returns whether OffsetFetch can fail for single partitions without failing the others. */

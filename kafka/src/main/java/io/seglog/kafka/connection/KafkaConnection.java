@@ -18,6 +18,7 @@ import io.seglog.security.TopicAuthorizer;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
   private ClientProfile profile = ClientProfile.DEFAULT;
-  private final Set<ApiKeys> usedApis = EnumSet.noneOf(ApiKeys.class);
+  private final Map<ApiKeys, Short> versionsByApi = new EnumMap<>(ApiKeys.class);
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
   private final Environment environment;
   private final long startNanos;
@@ -234,10 +235,6 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     return profile;
   }
 
-  public ClientLibrary getClientLibrary() {
-    return profile.getLibrary();
-  }
-
   void setProfile(ClientProfile profile) {
     this.profile = profile;
     if (profile.ignoresEndOfStream()) {
@@ -247,7 +244,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   /** Returns whether the client has sent a request with {@code key} before the current one. */
   public boolean hasUsedApi(ApiKeys key) {
-    return usedApis.contains(key);
+    return versionsByApi.containsKey(key);
   }
 
   /** Returns what a handler keeps for this connection, which {@code factory} creates once. */
@@ -485,6 +482,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     ResponseQueue.Slot slot =
         responses.reserveSlot(buffer.limit() + reader.getHeapBytes(), reservation);
     requestGate.recordAdmission(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE);
+    profile = profile.refineByRequest(header, versionsByApi);
     sendTimeBound.recordRequest(slot, header.apiKey(), profile);
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
@@ -494,7 +492,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       slot.releaseRequest(0);
       throw e;
     }
-    usedApis.add(header.apiKey());
+    versionsByApi.put(header.apiKey(), header.apiVersion());
   }
 
   private void dispatchCall(KafkaCall<AbstractRequest> call) {
@@ -531,7 +529,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     requestGate.delayFrame(frame, heapBytes, isProduce);
     if (isProduce) {
       // A graceful stop waits only for the connections of producers.
-      usedApis.add(ApiKeys.PRODUCE);
+      versionsByApi.put(ApiKeys.PRODUCE, header.apiVersion());
     }
   }
 

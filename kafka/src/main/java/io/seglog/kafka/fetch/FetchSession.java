@@ -23,6 +23,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchMetadata;
 import org.apache.kafka.common.requests.FetchRequest;
@@ -44,7 +45,7 @@ final class FetchSession {
   private final FetchHandler handler;
   private final KafkaConnection connection;
   private final @Nullable ByteQuota quota;
-  private final PositionTracker positionTracker;
+
   private final long sessionNumber;
   private final int maxResponseBytes;
   private final List<SessionReader> readers;
@@ -52,6 +53,7 @@ final class FetchSession {
   private final CoalescedTask pacedReadTask;
   private final Map<SessionPartition.Key, SessionPartition> partitionsByKey = new LinkedHashMap<>();
   private final Set<SessionPartition.Key> refreshedKeys = new HashSet<>();
+  private final PendingReads<SessionPartition.Key> pendingReads = new PendingReads<>();
   private final ArrayDeque<KafkaCall<FetchRequest>> waitingCalls = new ArrayDeque<>(1);
 
   /** The partitions that had records in the last response. */
@@ -86,7 +88,7 @@ final class FetchSession {
     this.directory = directory.restrictAccess(connection, Permission.READ);
     this.handler = handler;
     this.connection = connection;
-    positionTracker = new PositionTracker(context, directory.getConsumerPositions(), connection);
+
     sessionNumber = handler.getRedirects().allocateSessionNumber();
     maxResponseBytes = (int) Math.min(MAX_RESPONSE_BYTES, context.getLoopMemoryBytes() / 8);
     readers =
@@ -155,8 +157,20 @@ final class FetchSession {
     return requestVersion >= FIRST_EMPTY_BATCH_VERSION;
   }
 
-  PositionTracker getPositionTracker() {
-    return positionTracker;
+  AdapterContext getContext() {
+    return context;
+  }
+
+  boolean usesGateway() {
+    return connection.getProfile().usesGateway();
+  }
+
+  void markReadPending(SessionPartition partition) {
+    pendingReads.addPartition(partition.getKey(), context.getNanoTime());
+  }
+
+  void markReadComplete(SessionPartition partition) {
+    pendingReads.removePartition(partition.getKey());
   }
 
   boolean mayRedirect() {
@@ -204,6 +218,12 @@ final class FetchSession {
   }
 
   private void startFetch(KafkaCall<FetchRequest> call) {
+    boolean releasesClient = context.shouldReleaseClient(call);
+    if (releasesClient && !connection.hasUsedApi(ApiKeys.PRODUCE)) {
+      // A disconnect also refreshes the metadata, and unlike an error makes no group rebalance.
+      call.closeConnection();
+      return;
+    }
     FetchMetadata metadata = call.getRequest().metadata();
     Errors error = advanceEpoch(metadata, call.getVersion() >= FIRST_TOPIC_ID_VERSION);
     if (error != Errors.NONE) {
@@ -237,8 +257,13 @@ final class FetchSession {
     }
     sentPartitions.forEach(SessionPartition::resendUnlessConsumed);
     sentPartitions.clear();
+    if (releasesClient) {
+      partitionsByKey.values().forEach(SessionPartition::releaseClient);
+    }
     releaseEntries(call);
-    fetch = new PendingFetch(context, call, maxResponseBytes, quota, advanceTask::requestRun);
+    fetch =
+        new PendingFetch(
+            context, call, maxResponseBytes, quota, pendingReads, advanceTask::requestRun);
     checkLeadership();
   }
 

@@ -13,8 +13,6 @@ import io.seglog.kafka.group.StartRecorder;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
@@ -70,77 +68,14 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
     FanOut.<ListOffsetsPartition, ListOffsetsPartitionResponse>collectValues(
         request.partitions(),
         (partition, done) ->
-            listOffset(
+            findOffset(
                 topic,
                 partition,
                 connection.getProfile(),
-                result -> {
-                  storeFoundOffset(connection, topic, partition, result);
-                  done.accept(describeOffset(topic, partition, result));
-                }),
+                result -> done.accept(describeOffset(topic, partition, result))),
         partitions ->
             callback.accept(
                 new ListOffsetsTopicResponse().setName(request.name()).setPartitions(partitions)));
-  }
-
-  /**
-   * A former leader forwards the search of an unknown library. aiokafka would repeat it here until
-   * its metadata expires, and read nothing meanwhile.
-   */
-  private void listOffset(
-      TopicSelector topic,
-      ListOffsetsPartition request,
-      ClientProfile profile,
-      Consumer<Result<FindOffsetResponse>> callback) {
-    findOffset(
-        topic,
-        request.partitionIndex(),
-        request.timestamp(),
-        result -> {
-          if (!profile.handlesAllRetries() && result.hasErrorCode(ErrorCode.NOT_LEADER)) {
-            askLeader(
-                topic, request, answer -> callback.accept(answer.isSuccess() ? answer : result));
-          } else {
-            callback.accept(result);
-          }
-        });
-  }
-
-  /** Omits the latest offset, which consumers also request to compute their lag. */
-  private void storeFoundOffset(
-      KafkaConnection connection,
-      TopicSelector topic,
-      ListOffsetsPartition request,
-      Result<FindOffsetResponse> result) {
-    TopicId topicId = directory.findCachedId(topic);
-    if (result.isSuccess()
-        && topicId != null
-        && request.timestamp() != ListOffsetsRequest.LATEST_TIMESTAMP
-        && (request.timestamp() < 0 || result.getValue().getTimestamp() >= 0)) {
-      directory
-          .getConsumerPositions()
-          .storeFoundOffset(
-              connection,
-              topicId.getRangeId(request.partitionIndex()),
-              result.getValue().getOffset());
-    }
-  }
-
-  private void askLeader(
-      TopicSelector topic,
-      ListOffsetsPartition request,
-      Consumer<Result<FindOffsetResponse>> callback) {
-    directory.readTopic(
-        topic,
-        (topicId, done) ->
-            context
-                .createTopicAdmin()
-                .findOffset(
-                    topicId.getRangeId(request.partitionIndex()).toKey(),
-                    request.timestamp(),
-                    ShardMonitor.LOOKUP_TIMEOUT_NANOS,
-                    done),
-        callback);
   }
 
   private static ListOffsetsPartitionResponse describeOffset(
@@ -160,7 +95,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
     FanOut.collectValues(
         List.copyOf(call.getRequest().data().topics()),
         (OffsetForLeaderTopic topic, Consumer<OffsetForLeaderTopicResult> done) ->
-            listTopicEpochEnds(call.getConnection(), topic, done),
+            listTopicEpochEnds(topic, done),
         topics -> {
           var response = new OffsetForLeaderEpochResponseData();
           response.topics().addAll(topics);
@@ -169,9 +104,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
   }
 
   private void listTopicEpochEnds(
-      KafkaConnection connection,
-      OffsetForLeaderTopic request,
-      Consumer<OffsetForLeaderTopicResult> callback) {
+      OffsetForLeaderTopic request, Consumer<OffsetForLeaderTopicResult> callback) {
     var topic = TopicSelector.ofName(request.topic());
     FanOut.<OffsetForLeaderPartition, EpochEndOffset>collectValues(
         request.partitions(),
@@ -179,15 +112,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
             findEpochEnd(
                 topic,
                 partition,
-                result -> {
-                  TopicId topicId = directory.findCachedId(topic);
-                  if (result.isSuccess() && topicId != null) {
-                    directory
-                        .getConsumerPositions()
-                        .markValidated(connection, topicId.getRangeId(partition.partition()));
-                  }
-                  done.accept(describeEpochEnd(topic, partition, result));
-                }),
+                result -> done.accept(describeEpochEnd(topic, partition, result))),
         partitions ->
             callback.accept(
                 new OffsetForLeaderTopicResult()
@@ -245,13 +170,17 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
 
   private void findOffset(
       TopicSelector topic,
-      int partitionIndex,
-      long timestamp,
+      ListOffsetsPartition request,
+      ClientProfile profile,
       Consumer<Result<FindOffsetResponse>> callback) {
     directory.readTopic(
         topic,
         (topicId, done) ->
-            new OffsetSearch(done).startSearch(topicId.getRangeId(partitionIndex), timestamp),
+            new OffsetSearch(done)
+                .startSearch(
+                    topicId.getRangeId(request.partitionIndex()),
+                    request.timestamp(),
+                    !profile.handlesAllRetries()),
         callback);
   }
 
@@ -265,7 +194,8 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
       this.callback = callback;
     }
 
-    void startSearch(RangeId rangeId, long timestamp) {
+    /** With {@code forwards}, it asks the leader if that is another broker. */
+    void startSearch(RangeId rangeId, long timestamp, boolean forwards) {
       probeTimer =
           context
               .getEventLoop()
@@ -283,13 +213,13 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
           context.getEventLoop().bindCallback(this::reportResult);
       context.runOnLoop(
           owner,
-          () ->
-              owner
-                  .leaders()
-                  .loadRange(
-                      rangeId,
-                      Result.forwardFailure(
-                          done, range -> owner.reader().findOffset(range, timestamp, done))));
+          () -> {
+            if (forwards) {
+              owner.remoteRanges().findOffset(rangeId, timestamp, done);
+            } else {
+              owner.remoteRanges().findLocalOffset(rangeId, timestamp, done);
+            }
+          });
     }
 
     private void reportResult(Result<FindOffsetResponse> result) {

@@ -45,4 +45,11 @@ final class PartitionRead {
     this.maxBytes = maxBytes;
     nextOffset = offset;
   }
+
+  /** Returns whether the client can be told something: batches, or that none follows its offset. */
+  boolean hasAnswer() {
+    return failure == null
+        && loaded
+        && (nextOffset > offset || offset == commitOffset || maxBytes <= 0);
+  }
 }

@@ -30,10 +30,15 @@ final class PendingFetch {
   private final @Nullable ByteQuota quota;
   private final int minBytes;
   private final int maxBytes;
-  private final Cancellable timer;
+  private final AdapterContext context;
+  private final PendingReads<?> pendingReads;
+  private final Runnable timeoutListener;
   private final LeaderHints hints;
   private final Set<SessionPartition> changedPartitions = new LinkedHashSet<>();
+  private final boolean awaitsRecords;
+  private Cancellable timer;
   private int sizeBytes;
+  private boolean isWaitOver;
   private boolean due;
   private boolean hasMore;
 
@@ -42,7 +47,11 @@ final class PendingFetch {
       KafkaCall<FetchRequest> call,
       int maxResponseBytes,
       @Nullable ByteQuota quota,
+      PendingReads<?> pendingReads,
       Runnable timeoutListener) {
+    this.context = context;
+    this.pendingReads = pendingReads;
+    this.timeoutListener = timeoutListener;
     this.call = call;
     this.quota = quota;
     FetchRequestData request = call.getRequest().data();
@@ -54,15 +63,27 @@ final class PendingFetch {
     minBytes = Math.min(request.minBytes(), maxBytes);
     hints =
         new LeaderHints(context.getMembership(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
+    awaitsRecords = minBytes > 0 && request.maxWaitMs() > 0;
     timer =
         context
             .getEventLoop()
             .schedule(
-                TimeUnit.MILLISECONDS.toNanos(Math.max(0, request.maxWaitMs())),
+                awaitsRecords ? TimeUnit.MILLISECONDS.toNanos(request.maxWaitMs()) : 0,
+                this::endWait);
+  }
+
+  private void endWait() {
+    isWaitOver = true;
+    timer =
+        context
+            .getEventLoop()
+            .schedule(
+                PendingReads.TIMEOUT_NANOS,
                 () -> {
                   due = true;
                   timeoutListener.run();
                 });
+    timeoutListener.run();
   }
 
   int getSizeBytes() {
@@ -83,7 +104,10 @@ final class PendingFetch {
   }
 
   boolean isComplete() {
-    return due || sizeBytes >= minBytes;
+    return due
+        || (sizeBytes >= (awaitsRecords ? minBytes : maxBytes))
+        || ((isWaitOver || !awaitsRecords)
+            && pendingReads.getRemainingNanos(context.getNanoTime()) == 0);
   }
 
   /**

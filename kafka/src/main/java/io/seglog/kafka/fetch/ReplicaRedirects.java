@@ -1,10 +1,8 @@
 package io.seglog.kafka.fetch;
 
 import io.seglog.kafka.cluster.AdapterContext;
-import io.seglog.membership.Member;
+import io.seglog.kafka.gateway.ReplicaLocator;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.message.Liveness;
-import io.seglog.protocol.message.Route;
 import io.seglog.runtime.limits.LruCache;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,9 +43,11 @@ final class ReplicaRedirects {
     return sessionCount++;
   }
 
-  /** Returns the follower in {@code datacenter} that should serve {@code read}, or NO_REPLICA. */
+  /** Returns the replica in {@code datacenter} that should serve {@code read}, or NO_REPLICA. */
   int selectReplica(long sessionNumber, String datacenter, PartitionRead read) {
-    int brokerId = findFollowerId(read.route, datacenter);
+    int brokerId =
+        ReplicaLocator.findReplicaId(context.getMembership(), read.route, datacenter)
+            .orElse(NO_REPLICA);
     // Only the leader answers for an offset that is out of range.
     if (brokerId == NO_REPLICA
         || read.offset < read.startOffset
@@ -74,17 +74,5 @@ final class ReplicaRedirects {
     attemptsByKey.putValue(key, new Attempt(brokerId, read.offset, delayNanos, null));
     redirectCount.increment();
     return brokerId;
-  }
-
-  private int findFollowerId(Route route, String datacenter) {
-    for (int index = 0; index < route.getFollowerIdsCount(); index++) {
-      Member follower = context.getMembership().findMember(route.getFollowerIds(index));
-      if (follower != null
-          && follower.liveness() == Liveness.ALIVE
-          && follower.info().getDatacenter().equals(datacenter)) {
-        return follower.getBrokerId();
-      }
-    }
-    return NO_REPLICA;
   }
 }

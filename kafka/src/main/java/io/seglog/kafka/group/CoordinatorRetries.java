@@ -1,28 +1,56 @@
 package io.seglog.kafka.group;
 
+import io.seglog.groups.GroupService;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.runtime.EventLoop;
+import io.seglog.protocol.message.ErrorCode;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
-/** Repeats a forwarded request: during a move, brokers briefly disagree about the coordinator. */
+/**
+ * Repeats a forwarded request until the group has a coordinator again. After an error, KafkaJS and
+ * sarama would leave their generation.
+ */
 record CoordinatorRetries<R>(
-    EventLoop eventLoop, Consumer<Consumer<Result<R>>> attempt, Predicate<Result<R>> isMisrouted) {
-  private static final int MAX_RETRY_COUNT = 20;
+    GroupService groups, Consumer<Consumer<Result<R>>> attempt, Predicate<Result<R>> needsRetry) {
+  /** Covers the detection of a crash, and is below the request timeouts of clients. */
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  void sendRequest(Consumer<Result<R>> callback) {
-    sendRequest(MAX_RETRY_COUNT, callback);
+  /** Returns whether the request has certainly not reached the group's coordinator. */
+  static boolean isUndelivered(Result<?> result) {
+    return result.hasErrorCode(ErrorCode.NOT_COORDINATOR)
+        || result.hasErrorCode(ErrorCode.CONNECTION_REFUSED)
+        || result.hasErrorCode(ErrorCode.UNREACHABLE);
   }
 
-  private void sendRequest(int retryCount, Consumer<Result<R>> callback) {
+  /** Returns whether the coordinator has not answered the request. */
+  static boolean isUnanswered(Result<?> result) {
+    return isUndelivered(result)
+        || (result.isFailure() && Failures.isOutcomeUnknown(result.getFailure()));
+  }
+
+  void sendRequest(Consumer<Result<R>> callback) {
+    sendRequest(getNanoTime() + TIMEOUT_NANOS, callback);
+  }
+
+  private void sendRequest(long deadlineNanos, Consumer<Result<R>> callback) {
     attempt.accept(result -> {
-      if (isMisrouted.test(result) && retryCount > 0) {
-        eventLoop.schedule(RETRY_DELAY_NANOS, () -> sendRequest(retryCount - 1, callback));
+      if (needsRetry.test(result)
+          && deadlineNanos - getNanoTime() > 0
+          && !groups.getLocator().isolation().isIsolated()) {
+        groups
+            .getEventLoop()
+            .schedule(RETRY_DELAY_NANOS, () -> sendRequest(deadlineNanos, callback));
       } else {
         callback.accept(result);
       }
     });
+  }
+
+  private long getNanoTime() {
+    return groups.getLocalCoordinator().createCurrentTicket().getNanos();
   }
 }

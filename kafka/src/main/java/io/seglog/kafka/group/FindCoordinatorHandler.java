@@ -2,6 +2,7 @@ package io.seglog.kafka.group;
 
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.kafka.connection.ClientProfile;
+import io.seglog.kafka.gateway.GatewaySelector;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -11,10 +12,14 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
+import org.jspecify.annotations.Nullable;
 
-/** FindCoordinator. */
+/** FindCoordinator. With a {@code gatewaySelector}, it names the gateway for every group. */
 record FindCoordinatorHandler(
-    CoordinatorLocator locator, ClientProfile profile, Runnable connectionCloser) {
+    CoordinatorLocator locator,
+    ClientProfile profile,
+    @Nullable GatewaySelector gatewaySelector,
+    Runnable connectionCloser) {
   void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
     var response = new FindCoordinatorResponseData();
     byte keyType = request.data().keyType();
@@ -68,7 +73,8 @@ record FindCoordinatorHandler(
           .setErrorCode(error.code())
           .setErrorMessage(result.getFailure().getMessage());
     }
-    BrokerInfo broker = result.getValue().info();
+    BrokerInfo broker =
+        (gatewaySelector == null ? result.getValue() : gatewaySelector.selectGateway()).info();
     return coordinator
         .setNodeId(broker.getBrokerId())
         .setHost(broker.getHost())

@@ -120,17 +120,19 @@ record GroupAdminHandler(GroupService groups) {
                       done.accept(
                           new DeletableGroupResult().setGroupId(name).setErrorCode(errorCode));
                     }),
-        results -> {
-          var response = new DeleteGroupsResponseData();
-          response.results().addAll(results);
-          return response;
-        },
+        GroupAdminHandler::createDeletionResponse,
         result -> {
           callback.accept(result);
           if (!overtakenNames.isEmpty()) {
             session.closeConnection();
           }
         });
+  }
+
+  static ApiMessage createDeletionResponse(List<DeletableGroupResult> results) {
+    var response = new DeleteGroupsResponseData();
+    response.results().addAll(results);
+    return response;
   }
 
   private void describeClassicGroup(

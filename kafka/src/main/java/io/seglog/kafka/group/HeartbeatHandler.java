@@ -16,15 +16,12 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 
 /**
- * The classic Heartbeat. sarama leaves its generation after {@code NOT_COORDINATOR}, so a former
- * coordinator forwards the heartbeats of unknown libraries. Their next commit finds the new one,
- * unless {@link CommitForwarder} takes it.
+ * The classic Heartbeat. A gateway forwards it. So does a former coordinator for unknown libraries,
+ * because sarama leaves its generation after {@code NOT_COORDINATOR}; its next commit finds the new
+ * one.
  */
-record HeartbeatHandler(
-    GroupService groups,
-    CommitForwarder forwarder,
-    ClientProfile profile,
-    Runnable connectionCloser) {
+record HeartbeatHandler(GroupService groups, ClientProfile profile, Runnable connectionCloser) {
+
   void handleHeartbeat(HeartbeatRequest request, Consumer<Result<ApiMessage>> callback) {
     HeartbeatRequestData data = request.data();
     var heartbeat = ClassicHeartbeatRequest.newBuilder().setGroup(data.groupId());
@@ -38,9 +35,9 @@ record HeartbeatHandler(
       groups.getLocalCoordinator().handleClassicHeartbeat(heartbeat.build(), respond);
     } else {
       new CoordinatorRetries<ClassicHeartbeatResponse>(
-              groups.getEventLoop(),
+              groups,
               done -> groups.sendClassicHeartbeat(heartbeat.build(), done),
-              result -> result.hasErrorCode(ErrorCode.NOT_COORDINATOR))
+              CoordinatorRetries::isUnanswered)
           .sendRequest(respond);
     }
   }
@@ -53,7 +50,7 @@ record HeartbeatHandler(
    * (KIP-814), and takes its new metadata as that of the old assignment.
    *
    * <p>KafkaJS commits on this connection before it joins, and a connection error makes it skip the
-   * join. It gets no disconnect for a range once a commit has identified it.
+   * join. It gets no disconnect for a range.
    */
   private void sendResponse(
       Result<ClassicHeartbeatResponse> result,
@@ -70,7 +67,7 @@ record HeartbeatHandler(
         profile.refreshesMetadataOnDisconnect()
             ? hasOmittedRange || (result.isSuccess() && result.getValue().getNeedsMetadataRefresh())
             : profile.mayKeepMetadataUntilDisconnect()
-                && (hasOmittedTopic || (hasOmittedRange && !forwarder.hasReceivedCommit()));
+                && (hasOmittedTopic || (hasOmittedRange && !profile.findsCoordinatorOnlyToJoin()));
     if (needsDisconnect) {
       connectionCloser.run();
     }

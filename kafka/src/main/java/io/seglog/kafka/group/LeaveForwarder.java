@@ -55,7 +55,7 @@ record LeaveForwarder(GroupService groups) {
   private void sendLeave(ClassicLeaveRequest.Builder leave, Consumer<Short> callback) {
     leave.setReceiverId(groups.getLocator().membership().getLocalMember().getBrokerId());
     new CoordinatorRetries<ClassicLeaveResponse>(
-            groups.getEventLoop(),
+            groups,
             done -> groups.sendClassicLeave(leave.build(), done),
             result -> result.hasErrorCode(ErrorCode.NOT_COORDINATOR))
         .sendRequest(result ->

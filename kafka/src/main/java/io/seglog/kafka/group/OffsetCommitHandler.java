@@ -33,8 +33,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
-record OffsetCommitHandler(
-    GroupService groups, CommitSession session, CommitForwarder forwarder, ClientProfile profile) {
+record OffsetCommitHandler(GroupService groups, CommitSession session, ClientProfile profile) {
   void commitOffsets(OffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
     OffsetCommitRequestData data = request.data();
     var commit =
@@ -60,13 +59,9 @@ record OffsetCommitHandler(
                   .map(OffsetCommitHandler::toOffset)
                   .toList());
     }
-    Consumer<Result<GroupOffsetsResponse>> respond =
-        result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome)));
-    if (commit.hasMember() && CommitForwarder.matchesRequest(profile, request.version())) {
-      forwarder.commitOffsets(commit.build(), respond);
-    } else {
-      session.commitOffsets(commit, respond);
-    }
+    session.commitOffsets(
+        commit,
+        result -> callback.accept(result.map(outcome -> createCommitResponse(data, outcome))));
   }
 
   /** The offsets of an available topic can be deleted even if the group's existence is unknown. */

@@ -160,7 +160,7 @@ public final class StartRecorder {
         .getEventLoop()
         .execute(() ->
             new CoordinatorRetries<GroupOffsetsResponse>(
-                    groups.getEventLoop(),
+                    groups,
                     done -> groups.commitOffsets(commit, done),
                     result ->
                         result.isFailure()

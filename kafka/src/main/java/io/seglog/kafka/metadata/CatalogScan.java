@@ -26,6 +26,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.MetadataResponse;
 
 /**
  * One pass over the topics of all shards, a few small pages at a time so that appends run between
@@ -64,6 +65,7 @@ final class CatalogScan {
   private final ListingDetail detail;
   private final boolean hasRouteHints;
   private final boolean omitsRetriableErrors;
+  private final boolean usesGateway;
   private final long maxBytes;
   private final EncodedListing listing;
   private final ListedNames previousNames;
@@ -97,7 +99,10 @@ final class CatalogScan {
     this.callback = callback;
     context = describer.context();
     shardMonitor = describer.directory().getShardMonitor();
-    listing = new EncodedListing(context.getEnvironment().allocator(), format.version());
+    listing =
+        new EncodedListing(
+            context.getEnvironment().allocator(), format.version(), format.usesGateway());
+    usesGateway = format.usesGateway();
     detail = format.detail();
     hasRouteHints = format.hasRouteHints();
     omitsRetriableErrors = format.omitsRetriableErrors();
@@ -353,6 +358,10 @@ final class CatalogScan {
    * but would take an entry without partitions as the answer.
    */
   private void addEntry(MetadataResponseTopic topic) {
+    if (usesGateway) {
+      // The catalog replaces the leader ids for each gateway.
+      TopicDescriber.assignGateway(topic, MetadataResponse.NO_LEADER_ID);
+    }
     if (omitsRetriableErrors) {
       if (topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
         listing.recordOmittedError();

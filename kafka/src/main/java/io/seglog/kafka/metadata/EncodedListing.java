@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -19,23 +20,30 @@ import org.jspecify.annotations.Nullable;
 final class EncodedListing {
   static final int FIRST_FLEXIBLE_VERSION = 9;
 
+  private static final int FIRST_AUTHORIZED_OPERATIONS_VERSION = 8;
   private static final int FIRST_NULLABLE_NAME_VERSION = 12;
   private static final int CHUNK_BYTES = 512 << 10;
 
-  /** Consecutive entries, and the 32-bit index at which each ends. */
-  private record Chunk(ByteBuf entries, ByteBuf endIndexes) {}
+  /** A partition starts with its error code and its index. */
+  private static final int LEADER_ID_INDEX = Short.BYTES + Integer.BYTES;
+
+  /** Consecutive entries, the 32-bit index at which each ends, and that of each leader id. */
+  private record Chunk(ByteBuf entries, ByteBuf endIndexes, ByteBuf leaderIndexes) {}
 
   /** Entries that the receiver must release. */
   record Selection(ByteBuf entries, int topicCount) {}
 
   private final ByteBufAllocator allocator;
   private final short version;
+  private final boolean indexesLeaders;
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Integer> unavailableShardIds = new ArrayList<>();
   private long sizeBytes;
   private boolean hasOmittedErrors;
 
-  EncodedListing(ByteBufAllocator allocator, short version) {
+  /** {@code indexesLeaders} allows {@link #copyWithLeader}. */
+  EncodedListing(ByteBufAllocator allocator, short version, boolean indexesLeaders) {
+    this.indexesLeaders = indexesLeaders;
     this.allocator = allocator;
     this.version = version;
   }
@@ -73,7 +81,7 @@ final class EncodedListing {
     int entryBytes = topic.size(cache, version);
     if (chunks.isEmpty() || !chunks.getLast().entries().isWritable(entryBytes)) {
       int capacityBytes = Math.max(entryBytes, (int) Math.min(sizeBytes, CHUNK_BYTES));
-      chunks.add(new Chunk(allocator.buffer(capacityBytes), Unpooled.buffer()));
+      chunks.add(new Chunk(allocator.buffer(capacityBytes), Unpooled.buffer(), Unpooled.buffer(0)));
     }
     ByteBuf entries = chunks.getLast().entries();
     int startIndex = entries.writerIndex();
@@ -81,6 +89,25 @@ final class EncodedListing {
     entries.writerIndex(startIndex + entryBytes);
     chunks.getLast().endIndexes().writeInt(entries.writerIndex());
     sizeBytes += entryBytes;
+    if (indexesLeaders) {
+      indexLeaders(topic, entries.writerIndex(), cache);
+    }
+  }
+
+  /** Returns a listing in which {@code brokerId} leads every partition. The caller releases it. */
+  EncodedListing copyWithLeader(int brokerId) {
+    var copy = new EncodedListing(allocator, version, false);
+    for (Chunk chunk : chunks) {
+      ByteBuf entries = chunk.entries().copy();
+      for (ByteBuf indexes = chunk.leaderIndexes().duplicate(); indexes.isReadable(); ) {
+        entries.setInt(indexes.readInt(), brokerId);
+      }
+      copy.chunks.add(new Chunk(entries, chunk.endIndexes(), chunk.leaderIndexes()));
+    }
+    copy.unavailableShardIds.addAll(unavailableShardIds);
+    copy.sizeBytes = sizeBytes;
+    copy.hasOmittedErrors = hasOmittedErrors;
+    return copy;
   }
 
   /** Returns a chunk's entries whose names pass {@code filter}, or without a filter all of them. */
@@ -107,6 +134,19 @@ final class EncodedListing {
 
   void releaseChunks() {
     chunks.forEach(chunk -> chunk.entries().release());
+  }
+
+  /** Only the authorized operations and the tagged fields follow the partitions of a topic. */
+  private void indexLeaders(
+      MetadataResponseTopic topic, int endIndex, ObjectSerializationCache cache) {
+    int index =
+        endIndex
+            - (version >= FIRST_AUTHORIZED_OPERATIONS_VERSION ? Integer.BYTES : 0)
+            - (version >= FIRST_FLEXIBLE_VERSION ? 1 : 0);
+    for (MetadataResponsePartition partition : topic.partitions().reversed()) {
+      index -= partition.size(cache, version);
+      chunks.getLast().leaderIndexes().writeInt(index + LEADER_ID_INDEX);
+    }
   }
 
   /** The name follows the error code in every version. */

@@ -10,7 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,10 +32,18 @@ public final class TopicCatalog {
 
   /**
    * With {@code hasRouteHints}, each topic of an unavailable shard has a second entry. With {@code
-   * omitsRetriableErrors}, no entry or partition has {@code LEADER_NOT_AVAILABLE}.
+   * omitsRetriableErrors}, no entry or partition has {@code LEADER_NOT_AVAILABLE}. With {@code
+   * usesGateway}, the requests of each gateway share a copy that names it as every leader.
    */
   record Format(
-      short version, ListingDetail detail, boolean hasRouteHints, boolean omitsRetriableErrors) {}
+      short version,
+      ListingDetail detail,
+      boolean hasRouteHints,
+      boolean omitsRetriableErrors,
+      boolean usesGateway) {}
+
+  /** {@code gatewayId} is ignored unless the format uses a gateway. */
+  private record Request(int gatewayId, Reader reader) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(TopicCatalog.class);
 
@@ -41,7 +51,7 @@ public final class TopicCatalog {
   private final TopicDescriber describer;
   private final long memoryBytes;
   private final LongAdder truncatedScanCount;
-  private final SequencedMap<Format, List<Reader>> waitingReadersByFormat = new LinkedHashMap<>();
+  private final SequencedMap<Format, List<Request>> waitingRequestsByFormat = new LinkedHashMap<>();
   private ListedNames lastNames = new ListedNames();
   private boolean scanning;
 
@@ -57,21 +67,23 @@ public final class TopicCatalog {
   }
 
   /** Requires a shard map. */
-  void describeAllTopics(Format format, Reader reader) {
-    waitingReadersByFormat.computeIfAbsent(format, _ -> new ArrayList<>()).add(reader);
+  void describeAllTopics(Format format, int gatewayId, Reader reader) {
+    waitingRequestsByFormat
+        .computeIfAbsent(format, _ -> new ArrayList<>())
+        .add(new Request(gatewayId, reader));
     startNextScan();
   }
 
   private void startNextScan() {
-    if (scanning || waitingReadersByFormat.isEmpty()) {
+    if (scanning || waitingRequestsByFormat.isEmpty()) {
       return;
     }
     scanning = true;
-    Map.Entry<Format, List<Reader>> readers = waitingReadersByFormat.pollFirstEntry();
-    runScan(readers.getKey(), readers.getValue());
+    Map.Entry<Format, List<Request>> requests = waitingRequestsByFormat.pollFirstEntry();
+    runScan(requests.getKey(), requests.getValue());
   }
 
-  private void runScan(Format format, List<Reader> readers) {
+  private void runScan(Format format, List<Request> requests) {
     new CatalogScan(
             describer,
             format,
@@ -86,10 +98,14 @@ public final class TopicCatalog {
                 scan.getListing().releaseChunks();
                 runScan(
                     new Format(
-                        format.version(), ListingDetail.NAMES_WITH_FATAL_ERROR, false, false),
-                    readers);
+                        format.version(),
+                        ListingDetail.NAMES_WITH_FATAL_ERROR,
+                        false,
+                        false,
+                        format.usesGateway()),
+                    requests);
               } else {
-                reportToNextReader(readers.iterator(), scan, evaluateScan(scan));
+                reportScan(format, requests, scan);
               }
             })
         .scanShards(context.broker().shardMap().listShards());
@@ -108,19 +124,51 @@ public final class TopicCatalog {
     return Result.ofValue(scan.getListing());
   }
 
-  private void reportToNextReader(
-      Iterator<Reader> readers, CatalogScan scan, Result<EncodedListing> result) {
-    if (readers.hasNext()) {
-      readers
-          .next()
-          .readListing(
-              result,
-              () ->
-                  context.getEventLoop().execute(() -> reportToNextReader(readers, scan, result)));
+  private void reportScan(Format format, List<Request> requests, CatalogScan scan) {
+    Result<EncodedListing> result = evaluateScan(scan);
+    var readersByGatewayId = new TreeMap<Integer, List<Reader>>();
+    for (Request request : requests) {
+      readersByGatewayId
+          .computeIfAbsent(request.gatewayId(), _ -> new ArrayList<>())
+          .add(request.reader());
+    }
+    runInSequence(
+        readersByGatewayId.entrySet().iterator(),
+        (readers, done) -> {
+          if (format.usesGateway() && result.isSuccess()) {
+            EncodedListing copy = result.getValue().copyWithLeader(readers.getKey());
+            reportToReaders(
+                readers.getValue(),
+                Result.ofValue(copy),
+                () -> {
+                  copy.releaseChunks();
+                  done.run();
+                });
+          } else {
+            reportToReaders(readers.getValue(), result, done);
+          }
+        },
+        () -> {
+          scan.getListing().releaseChunks();
+          scanning = false;
+          startNextScan();
+        });
+  }
+
+  private void reportToReaders(
+      List<Reader> readers, Result<EncodedListing> result, Runnable callback) {
+    runInSequence(readers.iterator(), (reader, done) -> reader.readListing(result, done), callback);
+  }
+
+  /** A step may complete on any loop. */
+  private <T> void runInSequence(
+      Iterator<T> items, BiConsumer<T, Runnable> step, Runnable callback) {
+    if (items.hasNext()) {
+      step.accept(
+          items.next(),
+          () -> context.getEventLoop().execute(() -> runInSequence(items, step, callback)));
     } else {
-      scan.getListing().releaseChunks();
-      scanning = false;
-      startNextScan();
+      callback.run();
     }
   }
 }

@@ -119,6 +119,13 @@ record TopicDescriber(
         _ -> removeLeader(new MetadataResponsePartition()));
   }
 
+  /** The replica lists stay, so the first replica still is the range's leader. */
+  static void assignGateway(MetadataResponseTopic topic, int gatewayId) {
+    topic
+        .partitions()
+        .forEach(partition -> partition.setLeaderId(gatewayId).setErrorCode(Errors.NONE.code()));
+  }
+
   private static MetadataResponsePartition removeLeader(MetadataResponsePartition partition) {
     return partition
         .setLeaderId(MetadataResponse.NO_LEADER_ID)

@@ -140,7 +140,9 @@ public final class LeaderSuggester {
         runId,
         candidates.stream()
             .map(Member::getBrokerId)
-            .sorted(Comparator.comparingLong(id -> Hashes.mixBits(runId + Hashes.mixBits(id))))
+            .sorted(
+                Comparator.comparingLong(
+                    id -> Hashes.computeRendezvousScore(Hashes.mixBits(runId), id)))
             .limit(TopicRun.computeLeaderCount(candidates.size()))
             .toList(),
         random);

@@ -74,7 +74,7 @@ final class RelaySelector {
     Member relay = null;
     long highestScore = Long.MIN_VALUE;
     for (int brokerId : groupIds) {
-      long score = Hashes.mixBits(Hashes.mixBits(shardId + 1L) + brokerId);
+      long score = Hashes.computeRendezvousScore(Hashes.mixBits(shardId + 1L), brokerId);
       Member member = score >= highestScore ? membership.findMember(brokerId) : null;
       if (member != null && member.acceptsSegments()) {
         relay = member;

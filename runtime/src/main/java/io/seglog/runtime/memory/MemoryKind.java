@@ -66,6 +66,11 @@ public enum MemoryKind {
       "native_subscriptions",
       "Subscriptions of native consumers.",
       HeapEstimates.SUBSCRIPTION_BYTES),
+  GATEWAY_WATCHES(
+      STATE,
+      "kafka_gateway_watches",
+      "Ranges that other brokers read for their Kafka consumers.",
+      HeapEstimates.FETCHED_PARTITION_BYTES),
   FETCH_SESSIONS(
       STATE,
       "kafka_fetched_partitions",

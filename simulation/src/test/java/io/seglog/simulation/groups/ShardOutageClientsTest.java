@@ -175,14 +175,22 @@ class ShardOutageClientsTest {
     SimulatedKafkaClient client = cluster.connectKafkaClient("kafkajs");
     cluster
         .brokers
-        .findBroker(describeAffectedTopic(client).getLast().partitions().getFirst().leaderId())
+        .findBroker(
+            describeAffectedTopic(client)
+                .getLast()
+                .partitions()
+                .getFirst()
+                .replicaNodes()
+                .getFirst())
         .ifPresent(leader -> leader.getMachine().killProcess());
     cluster.simulator.runFor(Duration.ofSeconds(20));
 
     assertThat(describeAffectedTopic(cluster.connectKafkaClient("kafkajs")).getLast().partitions())
         .singleElement()
         .satisfies(partition -> {
-          assertThat(partition.leaderId()).isEqualTo(-1);
+          assertThat(cluster.brokers.findBroker(partition.leaderId()).orElseThrow().isReady())
+              .as("the gateway runs")
+              .isTrue();
           assertThat(partition.errorCode()).isZero();
         });
   }

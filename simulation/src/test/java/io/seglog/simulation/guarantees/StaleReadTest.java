@@ -2,7 +2,6 @@ package io.seglog.simulation.guarantees;
 
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
@@ -37,8 +36,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An acknowledged trim or delete holds for every later read, and for running consumers. */
 class StaleReadTest {
@@ -128,53 +125,16 @@ class StaleReadTest {
         .isZero();
   }
 
+  /** As on Kafka, the client decides whether its position outlives the topic. */
   @ParameterizedTest(name = "replicaIndex={0}")
   @ValueSource(ints = {0, 1, 2})
-  void resetsPositionWithoutEpochWhenTopicIsDeletedDuringFetch(int replicaIndex) {
+  void refusesFetchThatWaitsWhileTopicIsDeleted(int replicaIndex) {
     SimulatedBroker broker = replicas.get(replicaIndex);
-    SimulatedKafkaClient client = connectClient(broker, LIBRDKAFKA);
+    SimulatedKafkaClient client = connectClient(broker, SimulatedKafkaClient.JAVA);
     client.sendRequest(createFetch(getDatacenter(broker), RECORD_COUNT, NO_EPOCH), 11);
     fixture.runSeconds(1);
     recreateTopic();
-    assertThat(awaitPartition(client).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
-  }
-
-  @Test
-  void resetsPausedPositionOnceAfterRecreation() {
-    SimulatedKafkaClient client = connectClient(replicas.getFirst(), LIBRDKAFKA);
-    client.fetchPartition(TOPIC, "", 0);
-    client.callApi(new FetchRequestData(), 11);
-    recreateTopic();
-    fixture.appendRecords(2 * RECORD_COUNT);
-    assertThat(client.fetchPartition(TOPIC, "", RECORD_COUNT).errorCode())
-        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
-    assertThat(client.fetchPartition(TOPIC, "", RECORD_COUNT).errorCode())
-        .isNotEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
-  }
-
-  /** No broker can tell this request from a seek in the new topic. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void resetsPositionWithoutEpochOnNewConnection() {
-    connectClient(replicas.getFirst(), LIBRDKAFKA).fetchPartition(TOPIC, "", 0);
-    recreateTopic();
-    fixture.appendRecords(2 * RECORD_COUNT);
-    SimulatedKafkaClient client =
-        connectClient(fixture.listActiveReplicas().getFirst(), LIBRDKAFKA);
-    assertThat(client.fetchPartition(TOPIC, "", RECORD_COUNT).errorCode())
-        .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
-  }
-
-  @Test
-  void resetsPositionOfJavaClientWhoseSeekHasDroppedItsEpoch() {
-    int epoch = fixture.listSegments().getLast().getEpoch();
-    SimulatedKafkaClient client = connectClient(replicas.getFirst(), SimulatedKafkaClient.JAVA);
-    client.callApi(createFetch("", 0, epoch), 11);
-    fixture.appendRecords(1);
-    client.sendRequest(createFetch("", RECORD_COUNT + 1, epoch), 11);
-    fixture.runSeconds(1);
-    recreateTopic();
-    assertThat(awaitPartition(client).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    assertThat(awaitPartition(client).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
   /** Its validation leads to the new topic's first record, whatever its auto.offset.reset is. */
@@ -274,12 +234,13 @@ class StaleReadTest {
     assertThat(FetchResponse.recordsSize(client.fetchPartition(TOPIC, "", 2))).isPositive();
   }
 
-  /** A consumer that was paused at this offset of the deleted topic sends the same request. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void servesSeekIntoLastReadOfDeletedTopic() {
-    PartitionData response = readAndRecreateTopic().fetchPartition(TOPIC, "", 2);
-    assertAll(() -> assertThat(response.errorCode()).isEqualTo(Errors.NONE.code()));
+    SimulatedKafkaClient client = readAndRecreateTopic();
+    // The broker has cached the id of the deleted topic.
+    assertThat(client.fetchPartition(TOPIC, "", 2).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(FetchResponse.recordsSize(client.fetchPartition(TOPIC, "", 2))).isPositive();
   }
 
   /** Returns an idle connection that has read the deleted topic from the new topic's leader. */

@@ -1,0 +1,45 @@
+package io.seglog.kafka.gateway;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.Hashes;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Selects a client's gateway by rendezvous hashing. A client asks any broker, so the choice depends
+ * only on what all its connections share. Every broker serves every client, so no guarantee depends
+ * on brokers agreeing. Thread-safe.
+ */
+public record GatewaySelector(Membership membership, String clientHost, String clientId) {
+  private static final Comparator<Member> FITNESS_ORDER =
+      Comparator.comparing((Member member) -> !member.isDead())
+          .thenComparing(member -> member.state() == BrokerState.ACTIVE)
+          .thenComparing(member -> member.liveness() == Liveness.ALIVE);
+
+  public Member selectGateway() {
+    return selectGateway(membership.listMembers(), clientHost, clientId);
+  }
+
+  /**
+   * Returns whether this broker should send the client to a fitter one. A gateway that has only
+   * lost the hash to a new broker keeps the client until that refreshes its metadata.
+   */
+  public boolean shouldReleaseClient() {
+    Member localMember = membership.getLocalMember();
+    return localMember.state() != BrokerState.ACTIVE
+        && FITNESS_ORDER.compare(selectGateway(), localMember) > 0;
+  }
+
+  static Member selectGateway(List<Member> members, String clientHost, String clientId) {
+    long clientHash = Hashes.mixBits(TopicNames.hashName(clientHost + ' ' + clientId));
+    return Collections.max(
+        members,
+        FITNESS_ORDER.thenComparingLong(
+            member -> Hashes.computeRendezvousScore(clientHash, member.getBrokerId())));
+  }
+}

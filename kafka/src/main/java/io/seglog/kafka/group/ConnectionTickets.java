@@ -1,0 +1,85 @@
+package io.seglog.kafka.group;
+
+import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.ForwardedGroupRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Expresses the start of a gateway's client connection on the clocks of coordinators. A converted
+ * time is never later than the real one, so a request that a gateway or the network delays cannot
+ * pass for one of the client's next connection.
+ */
+final class ConnectionTickets {
+  /** {@code offsetNanos} is a lower bound of the coordinator's clock minus this broker's. */
+  private record Clock(long incarnation, long offsetNanos) {}
+
+  /**
+   * A client keeps its connection for this long after a response, so it has made no later commit on
+   * a coordinator that has handed over the group by then.
+   */
+  static final long MIN_CLIENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final long startNanos;
+  private final Map<Integer, Clock> clocksByBrokerId = new HashMap<>();
+  private long commitStartNanos;
+  private boolean hasCommitted;
+
+  /** Added to each time, so that a request fences the delayed copies of the earlier ones. */
+  private long unansweredCount;
+
+  /** {@code commitStartNanos} is a time before the client sent any change of offsets. */
+  ConnectionTickets(long startNanos, long commitStartNanos) {
+    this.startNanos = startNanos;
+    this.commitStartNanos = commitStartNanos;
+  }
+
+  /**
+   * Adds no ticket before {@link #recordClock} has been called for {@code brokerId}.
+   *
+   * @param lastResponseNanos when the client last got a response before this request arrived
+   */
+  void addTickets(ForwardedGroupRequest.Builder request, int brokerId, long lastResponseNanos) {
+    Clock clock = clocksByBrokerId.get(brokerId);
+    if (clock != null) {
+      request
+          .setConnectionTicket(createTicket(clock, startNanos))
+          .setCommitTicket(
+              createTicket(clock, commitStartNanos)
+                  .setIsOfConnection(true)
+                  .setUsesShardClock(true)
+                  .setFirstCommitNanos(
+                      lastResponseNanos + MIN_CLIENT_TIMEOUT_NANOS + clock.offsetNanos()));
+    }
+  }
+
+  /** {@code ticket} is a reading of the broker's clock that has arrived at {@code nowNanos}. */
+  void recordClock(int brokerId, CommitTicket ticket, long nowNanos) {
+    Clock clock = clocksByBrokerId.get(brokerId);
+    if (clock == null || clock.incarnation() != ticket.getCoordinatorIncarnation()) {
+      clocksByBrokerId.put(
+          brokerId, new Clock(ticket.getCoordinatorIncarnation(), ticket.getNanos() - nowNanos));
+    }
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  void recordUnansweredRequest() {
+    unansweredCount++;
+  }
+
+  /** Renews the commit ticket once, as {@link CommitSession} does. */
+  void recordSuccessfulCommit(long sendNanos) {
+    commitStartNanos = hasCommitted ? commitStartNanos : sendNanos;
+    hasCommitted = true;
+  }
+
+  private CommitTicket.Builder createTicket(Clock clock, long localNanos) {
+    return CommitTicket.newBuilder()
+        .setCoordinatorIncarnation(clock.incarnation())
+        .setNanos(localNanos + clock.offsetNanos() + unansweredCount);
+  }
+}

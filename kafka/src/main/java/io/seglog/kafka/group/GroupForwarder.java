@@ -1,0 +1,292 @@
+package io.seglog.kafka.group;
+
+import io.seglog.groups.GroupService;
+import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.membership.Member;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ForwardedGroupRequest;
+import io.seglog.protocol.message.ForwardedGroupResponse;
+import io.seglog.runtime.limits.ConcurrencyLimiter;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
+import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
+import org.apache.kafka.common.requests.DeleteGroupsRequest;
+import org.apache.kafka.common.requests.DescribeGroupsRequest;
+import org.apache.kafka.common.requests.OffsetCommitRequest;
+
+/**
+ * Passes the group requests of one gateway connection to their coordinators, one at a time, and
+ * hides the moves and crashes of those. Confined to the control loop, except for {@link #close}.
+ */
+final class GroupForwarder {
+  /** What the coordinator must know of a call, besides its request. */
+  record Origin(ForwardedGroupRequest fields, long lastResponseNanos) {}
+
+  /** Separates a member's commits from its joins, which this broker may order as coordinator. */
+  private static final String COMMIT_ID_PREFIX = "\0";
+
+  private final BrokerServices broker;
+  private final GroupService groups;
+  private final ConnectionTickets tickets;
+  private final Runnable connectionCloser;
+  private final ConcurrencyLimiter requestQueue;
+  private boolean closesConnection;
+  private boolean isLastCommitRefused;
+  private volatile boolean isClosed;
+
+  GroupForwarder(BrokerServices broker, ConnectionTickets tickets, Runnable connectionCloser) {
+    this.broker = broker;
+    this.tickets = tickets;
+    this.connectionCloser = connectionCloser;
+    groups = broker.groups();
+    requestQueue = new ConcurrencyLimiter(broker.controlLoop(), 1);
+  }
+
+  /** Call this on the connection's loop. */
+  static Origin describeCall(KafkaCall<?> call, long lastResponseNanos) {
+    return new Origin(
+        ForwardedGroupRequest.newBuilder()
+            .setApiKey(call.getHeader().apiKey().id)
+            .setApiVersion(call.getRequest().version())
+            .setClientId(call.getHeader().clientId())
+            .setClientHost(call.getConnection().getRemoteAddress().host())
+            .setHeapBytes(call.getReservation().getSizeBytes())
+            .build(),
+        lastResponseNanos);
+  }
+
+  /** Records that the client awaits no further response. */
+  void close() {
+    isClosed = true;
+  }
+
+  void forwardRequest(
+      Origin origin, AbstractRequest request, Consumer<Result<ApiMessage>> callback) {
+    requestQueue.<Result<ApiMessage>>startOrQueueTask(
+        done -> routeRequest(origin, request, done),
+        result -> {
+          callback.accept(result);
+          if (closesConnection) {
+            connectionCloser.run();
+          }
+        });
+  }
+
+  private void routeRequest(
+      Origin origin, AbstractRequest request, Consumer<Result<ApiMessage>> callback) {
+    short version = request.version();
+    switch (request) {
+      case DescribeGroupsRequest query ->
+          forwardByGroup(
+              origin,
+              query.data().groups(),
+              name ->
+                  new DescribeGroupsRequest.Builder(
+                          new DescribeGroupsRequestData().setGroups(List.of(name)))
+                      .build(version),
+              response -> ((DescribeGroupsResponseData) response).groups().getFirst(),
+              new DescribeGroupsResponseData()::setGroups,
+              callback);
+      case ConsumerGroupDescribeRequest query ->
+          forwardByGroup(
+              origin,
+              query.data().groupIds(),
+              name ->
+                  new ConsumerGroupDescribeRequest(
+                      new ConsumerGroupDescribeRequestData().setGroupIds(List.of(name)), version),
+              response -> ((ConsumerGroupDescribeResponseData) response).groups().getFirst(),
+              new ConsumerGroupDescribeResponseData()::setGroups,
+              callback);
+      case DeleteGroupsRequest deletion ->
+          forwardByGroup(
+              origin,
+              deletion.data().groupsNames(),
+              name ->
+                  new DeleteGroupsRequest(
+                      new DeleteGroupsRequestData().setGroupsNames(List.of(name)), version),
+              response ->
+                  ((DeleteGroupsResponseData) response).results().iterator().next().duplicate(),
+              GroupAdminHandler::createDeletionResponse,
+              callback);
+      default ->
+          forwardToGroup(
+              origin,
+              GroupRequests.getGroupName(request),
+              request,
+              response -> callback.accept(Result.ofValue(response)));
+    }
+  }
+
+  /** Splits a request whose groups may have different coordinators. */
+  private <T> void forwardByGroup(
+      Origin origin,
+      List<String> names,
+      Function<String, AbstractRequest> requestFactory,
+      Function<ApiMessage, T> entryReader,
+      Function<List<T>, ApiMessage> responseFactory,
+      Consumer<Result<ApiMessage>> callback) {
+    long heapBytes = origin.fields().getHeapBytes() / Math.max(1, names.size());
+    var share =
+        new Origin(
+            origin.fields().toBuilder().setHeapBytes(heapBytes).build(),
+            origin.lastResponseNanos());
+    GroupBatches.<String, T>collectResponses(
+        groups,
+        names,
+        (name, done) ->
+            forwardToGroup(
+                share,
+                name,
+                requestFactory.apply(name),
+                response -> done.accept(entryReader.apply(response))),
+        responseFactory,
+        callback);
+  }
+
+  private void forwardToGroup(
+      Origin origin, String name, AbstractRequest request, Consumer<ApiMessage> callback) {
+    if (request instanceof OffsetCommitRequest commit && !admitCommit(commit.data())) {
+      connectionCloser.run();
+      callback.accept(
+          GroupRequests.createResponse(
+              request,
+              Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the member has a newer connection")));
+      return;
+    }
+    long startNanos = getNanoTime();
+    new CoordinatorRetries<AbstractResponse>(
+            groups,
+            done ->
+                Result.<Member, AbstractResponse>forwardFailure(
+                        done, coordinator -> sendRequest(coordinator, origin, request, done))
+                    .accept(findCoordinator(name)),
+            result -> needsRetry(request, result))
+        .sendRequest(result -> {
+          if (request instanceof OffsetCommitRequest
+              && result.isSuccess()
+              && result.getValue().errorCounts().keySet().equals(Set.of(Errors.NONE))) {
+            tickets.recordSuccessfulCommit(startNanos);
+          }
+          callback.accept(
+              GroupRequests.createResponse(
+                  request,
+                  CoordinatorRetries.isUnanswered(result)
+                      ? Result.ofFailure(
+                          ErrorCode.NOT_COORDINATOR, result.getFailure().getMessage())
+                      : result.map(AbstractResponse::data)));
+        });
+  }
+
+  /** Orders a member's connections to this gateway, which a new coordinator cannot do yet. */
+  private boolean admitCommit(OffsetCommitRequestData commit) {
+    return commit.memberId().isEmpty()
+        || groups
+            .getLocalCoordinator()
+            .getMemberConnections()
+            .admitConnection(
+                commit.groupId(),
+                List.of(COMMIT_ID_PREFIX + commit.memberId()),
+                tickets.getStartNanos());
+  }
+
+  private Result<Member> findCoordinator(String name) {
+    Result<Member> coordinator = groups.getLocator().findCoordinator(name);
+    // The local coordinator has the usual answer for an invalid name.
+    return coordinator.isFailure() || groups.getLocalCoordinator().holdsGroup(name)
+        ? Result.ofValue(groups.getLocator().membership().getLocalMember())
+        : coordinator;
+  }
+
+  private void sendRequest(
+      Member coordinator,
+      Origin origin,
+      AbstractRequest request,
+      Consumer<Result<AbstractResponse>> callback) {
+    ForwardedGroupRequest.Builder forwarded = origin.fields().toBuilder();
+    tickets.addTickets(forwarded, coordinator.getBrokerId(), origin.lastResponseNanos());
+    boolean hasTickets = forwarded.hasConnectionTicket();
+    if (hasTickets) {
+      forwarded.setBody(GroupRequests.encodeMessage(request.data(), request.version()));
+    }
+    new CoordinatorCaller(broker)
+        .callCoordinator(
+            coordinator,
+            forwarded,
+            hasTickets && GroupRequests.awaitsMembers(request),
+            () -> isClosed,
+            result -> {
+              if (result.isFailure()) {
+                tickets.recordUnansweredRequest();
+                callback.accept(Result.ofFailure(result.getFailure()));
+              } else if (result.getValue().hasCurrentTicket()) {
+                tickets.recordClock(
+                    coordinator.getBrokerId(), result.getValue().getCurrentTicket(), getNanoTime());
+                sendRequest(coordinator, origin, request, callback);
+              } else {
+                callback.accept(handleResponse(request, result.getValue()));
+              }
+            });
+  }
+
+  /** A repeated join could add a second member, and a repeated deletion would find no group. */
+  private boolean needsRetry(AbstractRequest request, Result<AbstractResponse> result) {
+    if (closesConnection || (isClosed && GroupRequests.awaitsMembers(request))) {
+      return false;
+    }
+    if (result.isSuccess()) {
+      return result.getValue().errorCounts().containsKey(Errors.NOT_COORDINATOR);
+    }
+    boolean isRepeatable =
+        request instanceof OffsetCommitRequest
+            || request instanceof DescribeGroupsRequest
+            || request instanceof ConsumerGroupDescribeRequest;
+    return isRepeatable
+        ? CoordinatorRetries.isUnanswered(result)
+        : CoordinatorRetries.isUndelivered(result);
+  }
+
+  /**
+   * The coordinator ends the connection of a commit that a later one may have overtaken. A member
+   * that still waits proves its connection current by a retry, so it first gets a retriable error.
+   */
+  private Result<AbstractResponse> handleResponse(
+      AbstractRequest request, ForwardedGroupResponse response) {
+    if (request instanceof OffsetCommitRequest commit && !commit.data().memberId().isEmpty()) {
+      boolean isFirstRefusal = !response.hasBody() && !isLastCommitRefused;
+      isLastCommitRefused = !response.hasBody();
+      if (isFirstRefusal) {
+        return Result.ofFailure(
+            ErrorCode.COORDINATOR_LOADING, "a later commit may have overtaken this one");
+      }
+    }
+    closesConnection |= response.getClosesConnection();
+    if (!response.hasBody()) {
+      connectionCloser.run();
+      return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the coordinator ends the connection");
+    }
+    var body = new ByteBufferAccessor(ByteBuffer.wrap(response.getBody().toByteArray()));
+    return Result.ofValue(
+        AbstractResponse.parseResponse(request.apiKey(), body, request.version()));
+  }
+
+  private long getNanoTime() {
+    return broker.controlRpc().getEnvironment().clock().getNanoTime();
+  }
+}
