@@ -21,8 +21,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: a possibly stored forwarded `acks=0` batch can be dropped after 30 s at a range that is full of producers. A stop may not await a batch that waits behind forwarded ones beyond its timeout.
 - Seen twice, and not traced: six restarts gave librdkafka with `acks=0` 10 and 6 inversions, against 2 and 4 at 231b74e8.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
-- Read: a native request that stays unread for 10 s while heartbeats flow passes `SenderCheck`. Kafka topic changes are not fenced while the shard's leader runs 0.2.
-- Read: a released native client's group deletion on a connection that is accepted late, and a sarama or KafkaJS commit that is its connection's first after the group moved away and back, are not fenced.
+- Read: a sarama or KafkaJS commit that is its connection's first after the group moved away and back is not fenced.
 - Read: a delayed KafkaJS send may create a deleted topic again.
 - Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
 
