@@ -193,10 +193,15 @@ public final class SealedSegmentSalvager {
 
     recoveries.followers.releaseSegment(segmentId);
     context.loop().store().publishReplacement(salvaged);
-    // The segment may have been deleted during the copy.
-    recoveries.followers.reportUnresolved(segmentId);
+    Consumer<Result<Empty>> lastStep =
+        result -> {
+          // The segment may have been deleted during the copy. An earlier check would delete the
+          // unlisted replica if three lost ones are listed as complete.
+          recoveries.followers.reportUnresolved(segmentId);
+          callback.accept(result);
+        };
     recoveries.awaitDurability(
-        Result.forwardFailure(callback, _ -> registerReplica(segmentId, segment, callback)));
+        Result.forwardFailure(lastStep, _ -> registerReplica(segmentId, segment, lastStep)));
   }
 
   private void registerReplica(
