@@ -2,6 +2,7 @@ package io.seglog.membership;
 
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.EventLoop;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,4 +29,19 @@ public interface ShardMap {
 
   /** Runs {@code listener} on {@code eventLoop} with each newer value. */
   void addListener(EventLoop eventLoop, Consumer<ShardInfo> listener);
+
+  /** As {@link #addListener}, but only for the first value of each generation that starts later. */
+  default void addGenerationListener(EventLoop eventLoop, Consumer<ShardInfo> listener) {
+    var generationsByShard = new HashMap<Integer, Integer>();
+    listShards()
+        .forEach(shard -> generationsByShard.put(shard.getShardId(), shard.getGeneration()));
+    addListener(
+        eventLoop,
+        shard -> {
+          if (shard.getGeneration() > generationsByShard.getOrDefault(shard.getShardId(), 0)) {
+            generationsByShard.put(shard.getShardId(), shard.getGeneration());
+            listener.accept(shard);
+          }
+        });
+  }
 }

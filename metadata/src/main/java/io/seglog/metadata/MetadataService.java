@@ -1,6 +1,7 @@
 package io.seglog.metadata;
 
 import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.FoundingTerms;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.Operation;
@@ -30,6 +31,11 @@ public interface MetadataService {
    */
   default long getNoticeTerm(TopicId topicId) {
     return NO_NOTICE_TERM;
+  }
+
+  /** Returns the last known generation of a topic's shard. */
+  default int getShardGeneration(TopicId topicId) {
+    return FoundingTerms.getGeneration(Math.max(0, getNoticeTerm(topicId)));
   }
 
   /** See {@link ShardMap#getShardId}. */

@@ -8,6 +8,9 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.RecoverShardRequest;
+import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 
@@ -30,6 +33,15 @@ public final class OperatorMethods {
   /** Seals an active segment with two lost replicas, which may lose acknowledged records. */
   public static final RpcMethod<RangeKey, Empty> SEAL_UNCLEANLY =
       new RpcMethod<>(MessageType.SEAL_UNCLEANLY, RangeKey.parser(), Empty.parser());
+
+  /** Idempotent. Repeat the request until the response has no remaining work. */
+  public static final RpcMethod<RecoverShardRequest, RecoverShardResponse> RECOVER_SHARD =
+      new RpcMethod<>(
+          MessageType.RECOVER_SHARD, RecoverShardRequest.parser(), RecoverShardResponse.parser());
+
+  /** Idempotent. Fails if the shard has another generation. */
+  public static final RpcMethod<ResumeCleanup, Empty> RESUME_SHARD_CLEANUP =
+      new RpcMethod<>(MessageType.RESUME_SHARD_CLEANUP, ResumeCleanup.parser(), Empty.parser());
 
   /** Asks every broker. */
   public static final RpcMethod<UsageRequest, UsageReport> GET_USAGE =

@@ -9,7 +9,7 @@ public final class LogPositions {
   public static final LogPosition ZERO = LogPosition.getDefaultInstance();
 
   /** Orders the ends of logs from the least to the most up to date. */
-  static final Comparator<LogPosition> ORDER =
+  public static final Comparator<LogPosition> ORDER =
       Comparator.comparingLong(LogPosition::getTerm).thenComparingLong(LogPosition::getIndex);
 
   private LogPositions() {}

@@ -24,6 +24,21 @@ public record StoredState(RaftRecord checkpoint, RaftSnapshot snapshot) {
     return new StoredState(log.createCheckpoint(hardState), RaftSnapshot.EMPTY);
   }
 
+  /** Returns the state of each founding voter of a group that continues from {@code snapshot}. */
+  public static StoredState createFounding(RaftSnapshot snapshot) {
+    Configurations.checkConfiguration(snapshot.configuration());
+    var log = new RaftLog();
+    log.resetTo(snapshot);
+    var hardState =
+        HardState.newBuilder().setTerm(snapshot.lastPosition().getTerm()).setComplete(true);
+    return new StoredState(log.createCheckpoint(hardState.build()), snapshot);
+  }
+
+  /** Returns the state of a member that discards its log, because its group has been replaced. */
+  public static StoredState createSuperseded(long term) {
+    return createWithoutLog(HardState.newBuilder().setTerm(term).build());
+  }
+
   /** Returns the state of a member that discards its log, knowing that a position is committed. */
   static StoredState createTombstone(HardState hardState, LogPosition committedPosition) {
     return createWithoutLog(

@@ -1,5 +1,6 @@
 package io.seglog.replication;
 
+import io.seglog.membership.ShardMap;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
@@ -20,6 +21,7 @@ import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.recovery.ProducerCheckpoints;
 import io.seglog.replication.recovery.Recoveries;
 import io.seglog.replication.recovery.SealedSegmentSalvager;
+import io.seglog.replication.recovery.ShardInventoryService;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.disk.Disk;
 import java.util.List;
@@ -62,6 +64,11 @@ public final class Replication {
                   .getHandoversList()
                   .forEach(key -> leaders.acceptHandover(RangeId.fromKey(key)));
             });
+  }
+
+  /** Starts to serve the recoveries of shards, and to fence what their old generations wrote. */
+  public void watchShardGenerations(ShardMap shardMap) {
+    var _ = new ShardInventoryService(recoveries, shardMap, this::fenceSegment);
   }
 
   public RangeLeaders getRangeLeaders() {

@@ -28,6 +28,7 @@ import io.seglog.server.balancing.LoadBalancer;
 import io.seglog.server.listener.NativeAuthenticator;
 import io.seglog.server.operations.DiskReplacement;
 import io.seglog.server.operations.OperatorServices;
+import io.seglog.server.recovery.ShardRecoveryService;
 import io.seglog.server.usage.UsageServices;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -181,7 +182,12 @@ final class BrokerStartup {
             context.isNewStorage());
     control.membership().setStorageCopyListener(audit::restartAudits);
     control.membership().setRefutationListener(audit::requestEarlyAudit);
+    control
+        .membership()
+        .getShardMap()
+        .addGenerationListener(controlEnvironment.eventLoop(), _ -> audit.auditNow());
     OperatorServices.startServices(broker);
+    ShardRecoveryService.startServices(broker);
     UsageServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));

@@ -1,6 +1,7 @@
 package io.seglog.server;
 
 import io.seglog.membership.BrokerRelay;
+import io.seglog.membership.ShardMap;
 import io.seglog.protocol.Result;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
@@ -59,7 +60,9 @@ public record DataLoop(
                             control.router().createLoopService(environment.eventLoop()),
                             control.membership(),
                             control.membership().getPlacement()))
-                    .map(context -> createServices(broker, compaction, context))));
+                    .map(context ->
+                        createServices(
+                            broker, compaction, control.membership().getShardMap(), context))));
   }
 
   public EventLoop getEventLoop() {
@@ -67,9 +70,13 @@ public record DataLoop(
   }
 
   private static DataLoop createServices(
-      BrokerContext broker, CompactionResources compaction, DataLoopContext context) {
+      BrokerContext broker,
+      CompactionResources compaction,
+      ShardMap shardMap,
+      DataLoopContext context) {
     BrokerRelay.registerHandler(context.rpc(), context.membership());
     var replication = new Replication(context, broker.host(), broker.disk());
+    replication.watchShardGenerations(shardMap);
     BrokerSecurity security = broker.security();
     if (security != null) {
       var scanner =

@@ -126,8 +126,15 @@ public final class BrokerCommand {
               converter = Converters.StorageId.class,
               description = "Excludes this earlier disk of the broker, as named in a broker's log.")
           @Nullable Long storageId,
+      @Option(
+              names = "--accept-data-loss",
+              description = "Proceeds even if a shard can then never have a quorum again.")
+          boolean acceptsDataLoss,
       @Mixin ClientOptions options) {
-    var request = target.createRequest(ManageBrokerRequest.Action.DECLARE_LOST);
+    var request =
+        target
+            .createRequest(ManageBrokerRequest.Action.DECLARE_LOST)
+            .setAcceptsShardLoss(acceptsDataLoss);
     if (storageId != null) {
       request.setStorageId(storageId);
     }

@@ -1,18 +1,24 @@
 package io.seglog.cli.command;
 
 import io.seglog.cli.output.Terminal;
+import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
+import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code seglog shard}. */
-@Command(description = "Inspects the metadata shards.")
+@Command(description = "Inspects and recovers the metadata shards.")
 public final class ShardCommand {
-  record ShardRow(int id, @Nullable Integer leader, List<Integer> voters, long term) {}
+  record ShardRow(
+      int id, @Nullable Integer leader, List<Integer> voters, long term, int generation) {}
 
   private final Terminal terminal;
 
@@ -25,12 +31,7 @@ public final class ShardCommand {
       description = "Lists the shards with their gossiped leader and voters.",
       footer = "  seglog shard list --json")
   void listShards(@Mixin ClientOptions options) {
-    List<ShardInfo> shards = options.callAdmin(Admin::describeCluster).getShardsList();
-    if (shards.isEmpty()) {
-      throw new CommandException(
-          CommandException.RETRYABLE_STATUS,
-          "the broker knows no shards; if the cluster is new, run: seglog cluster init");
-    }
+    List<ShardInfo> shards = getShards(options.callAdmin(Admin::describeCluster));
     terminal.printRows(
         options.json,
         shards.stream()
@@ -39,11 +40,82 @@ public final class ShardCommand {
             .toList());
   }
 
+  @Command(
+      name = "recover",
+      description = {
+        "Rebuilds a shard that has lost half or more of its voters for good, from the newest",
+        "survivor and the data replicas. Start every broker that can return first.",
+        "Returns when the shard serves its topics. After an interruption, run it again."
+      },
+      footer = "  seglog shard recover 5 --accept-data-loss")
+  void recoverShard(
+      @Parameters(paramLabel = "ID", converter = Converters.Index.class, description = "Shard id.")
+          int shardId,
+      @Option(
+              names = "--accept-data-loss",
+              required = true,
+              description = "Confirms that the shard's latest changes may be lost.")
+          boolean acceptsDataLoss,
+      @Mixin ClientOptions options) {
+    if (!acceptsDataLoss) {
+      throw new CommandException(
+          CommandException.USAGE_STATUS, "a recovery needs --accept-data-loss");
+    }
+    try (SeglogClient client = options.connectClient()) {
+      Admin admin = client.getAdmin();
+      ShardRecoveryReports.Report report =
+          new ShardRecoverer(admin, terminal, options.timeout, getShard(admin, shardId))
+              .recoverShard();
+      terminal.printResult(options.json, report, ShardRecoveryReports.formatReport(report));
+    }
+  }
+
+  @Command(
+      name = "resume-cleanup",
+      description = {
+        "Resumes retention and compaction in the topics of a recovered shard.",
+        "Check their configs first, because the recovery may have restored older ones."
+      },
+      footer = "  seglog shard resume-cleanup 5")
+  void resumeCleanup(
+      @Parameters(paramLabel = "ID", converter = Converters.Index.class, description = "Shard id.")
+          int shardId,
+      @Mixin ClientOptions options) {
+    try (SeglogClient client = options.connectClient()) {
+      Admin admin = client.getAdmin();
+      admin.resumeShardCleanup(shardId, getShard(admin, shardId).getGeneration()).join();
+    }
+    terminal.printResult(
+        options.json,
+        Map.of("id", shardId),
+        "Shard %d applies retention and compaction.".formatted(shardId));
+  }
+
+  private static List<ShardInfo> getShards(DescribeClusterResponse cluster) {
+    if (cluster.getShardsCount() == 0) {
+      throw new CommandException(
+          CommandException.RETRYABLE_STATUS,
+          "the broker knows no shards; if the cluster is new, run: seglog cluster init");
+    }
+    return cluster.getShardsList();
+  }
+
+  private static ShardInfo getShard(Admin admin, int shardId) {
+    return getShards(admin.describeCluster().join()).stream()
+        .filter(shard -> shard.getShardId() == shardId)
+        .findFirst()
+        .orElseThrow(() ->
+            new CommandException(
+                CommandException.FAILURE_STATUS,
+                "shard %d does not exist; see: seglog shard list".formatted(shardId)));
+  }
+
   private static ShardRow createRow(ShardInfo shard) {
     return new ShardRow(
         shard.getShardId(),
         shard.hasLeaderId() ? shard.getLeaderId() : null,
         shard.getVoterIdsList(),
-        shard.getTerm());
+        shard.getTerm(),
+        shard.getGeneration());
   }
 }

@@ -16,6 +16,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.UsageReport;
 import java.util.List;
@@ -174,6 +175,23 @@ public final class Admin {
    */
   public CompletableFuture<Empty> sealUncleanly(TopicRange range) {
     return loop.submitOperation(callback -> getCore().sealUncleanly(range, callback));
+  }
+
+  /**
+   * Starts or advances the recovery of a shard that has lost its majority, and accepts the loss of
+   * its latest changes. Repeat the call until the response has a generation.
+   *
+   * @param knownGeneration the shard's generation in {@link #describeCluster} before the first call
+   */
+  public CompletableFuture<RecoverShardResponse> recoverShard(int shardId, int knownGeneration) {
+    return loop.submitOperation(
+        callback -> getCore().recoverShard(shardId, knownGeneration, callback));
+  }
+
+  /** Resumes the retention and compaction that the recovery of {@code generation} has suspended. */
+  public CompletableFuture<Empty> resumeShardCleanup(int shardId, int generation) {
+    return loop.submitOperation(
+        callback -> getCore().resumeShardCleanup(shardId, generation, callback));
   }
 
   /** Returns one broker's view of the brokers and shards, which may be slightly out of date. */

@@ -31,6 +31,9 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.RecoverShardRequest;
+import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UsageReport;
@@ -296,6 +299,21 @@ public final class AdminCore {
         range,
         callback,
         rangeKey -> control.call(OperatorMethods.SEAL_UNCLEANLY, rangeKey, timeoutNanos, callback));
+  }
+
+  public void recoverShard(
+      int shardId, int knownGeneration, Consumer<Result<RecoverShardResponse>> callback) {
+    var request =
+        RecoverShardRequest.newBuilder()
+            .setShardId(shardId)
+            .setKnownGeneration(knownGeneration)
+            .setAcceptsDataLoss(true);
+    control.call(OperatorMethods.RECOVER_SHARD, request.build(), timeoutNanos, callback);
+  }
+
+  public void resumeShardCleanup(int shardId, int generation, Consumer<Result<Empty>> callback) {
+    var request = ResumeCleanup.newBuilder().setShardId(shardId).setGeneration(generation);
+    control.call(OperatorMethods.RESUME_SHARD_CLEANUP, request.build(), timeoutNanos, callback);
   }
 
   public void initializeCluster(

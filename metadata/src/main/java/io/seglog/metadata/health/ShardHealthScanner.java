@@ -85,6 +85,9 @@ public final class ShardHealthScanner {
         topic -> {
           topic.listActiveSegments().forEach(segment -> scanner.addActiveSegment(topic, segment));
           sealedCounts.addTopic(topic);
+          if (topic.isCleanupOverdue(nowMillis)) {
+            scanner.health.setOverdueTopicCount(scanner.health.getOverdueTopicCount() + 1);
+          }
           return topic.getRangeCount();
         },
         () ->

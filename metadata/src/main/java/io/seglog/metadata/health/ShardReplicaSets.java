@@ -1,16 +1,12 @@
 package io.seglog.metadata.health;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.metadata.hosting.CapturedLog;
+import io.seglog.metadata.recovery.RecoverySource;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.SealedSegments;
-import io.seglog.metadata.state.ShardListener;
-import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.SegmentEnds;
-import io.seglog.protocol.message.shard.CommandBatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,15 +21,8 @@ public record ShardReplicaSets(
   public record ListedCopies(List<SegmentEnds.Entry> segments, List<BrokerIdentity> replicas) {}
 
   /** Applies the whole log to a temporary state. Blocks for about as long as a snapshot takes. */
-  public static ShardReplicaSets replayLog(int shardId, CapturedLog log, long storageId)
-      throws InvalidProtocolBufferException {
-    ShardState state =
-        log.snapshot()
-            .map(encoder -> ShardSnapshots.decodeState(shardId, encoder.get()))
-            .orElseGet(() -> new ShardState(shardId));
-    for (ByteString command : log.commands()) {
-      state.applyBatch(CommandBatch.parseFrom(command), ShardListener.NONE);
-    }
+  public static ShardReplicaSets replayLog(int shardId, CapturedLog log, long storageId) {
+    ShardState state = RecoverySource.replayLog(shardId, log);
     return new ShardReplicaSets(
         storageId,
         new SealedSegments(state.getTopics()).groupSegmentsOnStorage(storageId),

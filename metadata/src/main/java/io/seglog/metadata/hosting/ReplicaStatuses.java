@@ -65,6 +65,10 @@ final class ReplicaStatuses {
     if (!awaited.isEmpty()
         && 2 * (awaited.size() + incomplete.size() + lost.size()) < voters.size()) {
       problem.append(", or run `seglog broker declare-lost` for each that cannot return");
+    } else {
+      problem.append(
+          "; if half or more of the voters cannot return intact, run `seglog shard recover %d --accept-data-loss`"
+              .formatted(status.getShardId()));
     }
     status.setProblem(problem.toString()).addAllAwaitedBrokerIds(awaited);
   }

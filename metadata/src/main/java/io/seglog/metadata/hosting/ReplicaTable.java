@@ -14,12 +14,14 @@ import io.seglog.protocol.message.raft.ClusterPlan;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.protocol.message.raft.ShardMessage;
 import io.seglog.protocol.message.raft.ShardMessageBatch;
 import io.seglog.raft.Configurations;
 import io.seglog.raft.RaftNode;
 import io.seglog.raft.RaftOptions;
+import io.seglog.raft.RaftSnapshot;
 import io.seglog.raft.StoredState;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
@@ -34,6 +36,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +57,8 @@ final class ReplicaTable implements RaftStore.Owner {
 
   private final HostingContext context;
   private final ShardApplication.Factory<?> factory;
+  private final GenerationFences fences;
+  private final OutageWitness witness;
   private final SortedMap<Integer, ShardReplica<?>> replicasByShard = new TreeMap<>();
 
   /** The hard state of shards without a replica. It keeps a removed member from voting anew. */
@@ -69,6 +74,8 @@ final class ReplicaTable implements RaftStore.Owner {
       ShardApplication.Factory<?> factory) {
     this.factory = factory;
     Environment environment = rpcNode.getEnvironment();
+    fences = new GenerationFences(environment.clock());
+    witness = new OutageWitness(environment.clock().getNanoTime());
     context =
         new HostingContext(
             environment,
@@ -94,6 +101,52 @@ final class ReplicaTable implements RaftStore.Owner {
   /** Returns a live view in shard id order. */
   Collection<ShardReplica<?>> getReplicas() {
     return replicasByShard.values();
+  }
+
+  @Nullable ShardReplica<?> findReplica(int shardId) {
+    return replicasByShard.get(shardId);
+  }
+
+  OutageWitness getWitness() {
+    return witness;
+  }
+
+  GenerationFences getFences() {
+    return fences;
+  }
+
+  /** Returns the founding term of the local log, or 0 if there is none. */
+  long getLogFoundingTerm(int shardId) {
+    ShardReplica<?> replica = replicasByShard.get(shardId);
+    return replica == null
+        ? 0
+        : FoundingTerms.getFoundingTerm(replica.getNode().getLastPosition().getTerm());
+  }
+
+  /** Returns the founding term of the latest generation that is known to have started. */
+  long getNewestFoundingTerm(int shardId) {
+    ShardInfo shard = context.shardMap().findShard(shardId);
+    ShardReplica<?> replica = replicasByShard.get(shardId);
+    long localTerm =
+        replica != null
+            ? replica.getNode().getTerm()
+            : tombstonesByShard
+                .getOrDefault(shardId, StoredState.EMPTY)
+                .checkpoint()
+                .getHardState()
+                .getTerm();
+    return FoundingTerms.getFoundingTerm(Math.max(localTerm, shard == null ? 0 : shard.getTerm()));
+  }
+
+  /** Replaces the local replica by a founding voter. The snapshot's rename is the atomic step. */
+  void foundGeneration(int shardId, RaftSnapshot snapshot, Runnable onDurable) {
+    removeReplica(shardId, "a recovery replaced it");
+    tombstonesByShard.remove(shardId);
+    StoredState founding = StoredState.createFounding(snapshot);
+    context.store().writeSnapshot(shardId, snapshot);
+    context.store().writeRecord(shardId, founding.checkpoint(), onDurable);
+    // The request names this process, so no earlier one has acted in this generation.
+    startReplica(shardId, founding).updateNode(RaftNode::skipRecovery);
   }
 
   /** Starts the stored replicas. Blocks. */
@@ -137,6 +190,7 @@ final class ReplicaTable implements RaftStore.Owner {
     }
     ShardMessageBatch batch = Frames.readMessage(payload, ShardMessageBatch.parser());
     context.transport().onFrameReceived(peer.getBrokerId());
+    witness.setBrokerStopped(peer.getBrokerId(), false);
     MemberId sender = ShardPlacement.toMemberId(peer);
     for (ShardMessage message : batch.getMessagesList()) {
       if (message.getReceiverStorageId() == context.localId().getStorageId()
@@ -149,6 +203,9 @@ final class ReplicaTable implements RaftStore.Owner {
   void onTick(long tick, boolean lowPriority) {
     context.store().onTick();
     context.transport().onTick();
+    for (int shardId : List.copyOf(replicasByShard.keySet())) {
+      discardOlderLog(shardId, getNewestFoundingTerm(shardId));
+    }
     // An election would add to the congestion that made the leader late.
     boolean isFollowerTick = tick % context.membership().getFailoverSlowdown() == 0;
     boolean lowMemory = estimatePeakLogBytes() > factory.computeLogBudgetBytes();
@@ -160,6 +217,11 @@ final class ReplicaTable implements RaftStore.Owner {
           node.onTick(tick);
         }
       });
+      witness.observeReplica(
+          replica.getShardId(),
+          replica.hasLeader(),
+          replica.getNode().getConfiguration().getVotersList(),
+          context.environment().clock().getNanoTime());
       if (tick % MEMBERSHIP_QUERY_TICKS == 0
           && !replica.hasLeader()
           && !context.store().hasFailed()) {
@@ -192,7 +254,44 @@ final class ReplicaTable implements RaftStore.Owner {
     getReplicas().forEach(replica -> replica.stopReplica("a Raft write failed with " + cause));
   }
 
+  /** Returns whether the local replica may receive {@code message}, which names a generation. */
+  private boolean admitRaftMessage(MemberId sender, int shardId, RaftMessage message) {
+    long senderTerm = FoundingTerms.getFoundingTerm(message.getTerm());
+    long newestTerm = getNewestFoundingTerm(shardId);
+    if (senderTerm < newestTerm) {
+      context
+          .transport()
+          .sendMessage(sender, shardId, ShardMessage.newBuilder().setSupersedingTerm(newestTerm));
+      return false;
+    }
+    // Until the next generation has a leader, another recovery may need the old log.
+    discardOlderLog(shardId, message.hasAppendRequest() ? senderTerm : newestTerm);
+    return senderTerm >= fences.getFenceTerm(shardId) && !hasOlderLog(shardId, senderTerm);
+  }
+
+  private boolean hasOlderLog(int shardId, long foundingTerm) {
+    ShardReplica<?> replica = replicasByShard.get(shardId);
+    return replica != null
+        && replica.getNode().getLastIndex() > 0
+        && getLogFoundingTerm(shardId) < foundingTerm;
+  }
+
+  /** The logs of two generations share no entry, not even a committed one. */
+  private void discardOlderLog(int shardId, long foundingTerm) {
+    if (hasOlderLog(shardId, foundingTerm) && !context.store().hasFailed()) {
+      LOG.warn(
+          "Deleting the replica of shard {}, which generation {} has replaced",
+          shardId,
+          FoundingTerms.getGeneration(foundingTerm));
+      replaceByTombstone(
+          shardId, "a recovery replaced it", StoredState.createSuperseded(foundingTerm));
+    }
+  }
+
   private void handleMessage(MemberId sender, ShardMessage message) {
+    if (message.hasRaft() && !admitRaftMessage(sender, message.getShardId(), message.getRaft())) {
+      return;
+    }
     ShardReplica<?> replica = replicasByShard.get(message.getShardId());
     if (replica == null && startsReplica(message)) {
       StoredState tombstone = tombstonesByShard.remove(message.getShardId());
@@ -206,6 +305,8 @@ final class ReplicaTable implements RaftStore.Owner {
       case RAFT -> replica.updateNode(node -> node.handleMessage(sender, message.getRaft()));
       case MEMBERSHIP_QUERY -> answerMembershipQuery(sender, replica);
       case REMOVED_AT -> deleteReplica(replica, message.getRemovedAt());
+      case SUPERSEDING_TERM ->
+          fences.raiseFence(message.getShardId(), message.getSupersedingTerm());
       case BODY_NOT_SET -> {}
     }
   }
@@ -272,14 +373,25 @@ final class ReplicaTable implements RaftStore.Owner {
     }
     int shardId = replica.getShardId();
     LOG.info("Deleting the replica of shard {}, which has removed this broker", shardId);
-    replica.stopReplica("it was removed");
-    replicasByShard.remove(shardId);
+    replaceByTombstone(shardId, "it was removed", tombstone);
+  }
+
+  private void removeReplica(int shardId, String reason) {
+    ShardReplica<?> replica = replicasByShard.remove(shardId);
+    if (replica != null) {
+      replica.stopReplica(reason);
+    }
+  }
+
+  private void replaceByTombstone(int shardId, String reason, StoredState tombstone) {
+    removeReplica(shardId, reason);
     tombstonesByShard.put(shardId, tombstone);
     context.store().writeTombstone(shardId, tombstone);
     context.metrics().replicaRemovalCount.increment();
   }
 
   private void onBrokerStopped(int brokerId) {
+    witness.setBrokerStopped(brokerId, true);
     for (ShardReplica<?> replica : getReplicas()) {
       replica.updateNode(node ->
           node.onBrokerStopped(brokerId).ifPresent(rank -> scheduleCampaign(replica, rank)));

@@ -50,6 +50,7 @@ public final class ShardHost {
   private final ReplicaTable replicas;
   private final HostingContext context;
   private final ShardSupervisor supervisor;
+  private final GenerationInstaller installer;
   private final InitializationUpgrade upgrade;
   private final Deque<Handover> handovers = new ArrayDeque<>();
   private long tick;
@@ -60,6 +61,7 @@ public final class ShardHost {
   private ShardHost(ReplicaTable replicas, Initialization initialization, Settings settings) {
     this.replicas = replicas;
     context = replicas.getContext();
+    installer = new GenerationInstaller(replicas);
     Environment environment = context.environment();
     long tickNanos =
         settings.getValue(HostingSettings.ELECTION_TIMEOUT) / RaftTimeouts.ELECTION_TICKS;
@@ -156,6 +158,10 @@ public final class ShardHost {
   /** Returns the status of each local replica, in shard id order. */
   public List<ShardReplicaStatus> describeReplicas() {
     return replicas.getReplicas().stream().map(ReplicaStatuses::describeReplica).toList();
+  }
+
+  public GenerationInstaller getInstaller() {
+    return installer;
   }
 
   /** Returns the end of the log of a running local replica. */

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Derives a replica's {@link ShardInfo} from its applied entries. A nonzero revision is the index
  * of a committed entry of the same term, so the shard map also spreads a committed log position.
  */
-final class ShardView {
+public final class ShardView {
   private ShardInfo intervalAndVoters = ShardInfo.getDefaultInstance();
   private Configuration appliedConfiguration = Configuration.getDefaultInstance();
   private LogPosition revisionPosition = LogPositions.ZERO;
@@ -22,7 +22,7 @@ final class ShardView {
   private @Nullable MemberId cachedLeader;
 
   /** Returns the committed position that a gossiped value proves, if any. */
-  static LogPosition getCommitPosition(@Nullable ShardInfo shard) {
+  public static LogPosition getCommitPosition(@Nullable ShardInfo shard) {
     return shard == null || shard.getRevision() == 0
         ? LogPositions.ZERO
         : LogPositions.create(shard.getTerm(), shard.getRevision());

@@ -22,6 +22,10 @@ final class FallbackRecoveryScanner {
 
   private final ReplicaClassifier classifier;
   private final TopicTable topics;
+
+  /** A segment with a lower epoch is from an earlier generation, whose leader may have left it. */
+  private final int firstEpoch;
+
   private final EventLoop eventLoop;
   private final ReplicaBatcher<SegmentDescription> recoverRequests;
   private final LongAdder requestCount;
@@ -36,7 +40,8 @@ final class FallbackRecoveryScanner {
   private int blockedCount;
   private int nextBlockedCount;
 
-  FallbackRecoveryScanner(ShardContext context, TopicTable topics) {
+  FallbackRecoveryScanner(ShardContext context, TopicTable topics, int firstEpoch) {
+    this.firstEpoch = firstEpoch;
     this.topics = topics;
     eventLoop = context.getEventLoop();
     classifier = context.replicaClassifier();
@@ -91,7 +96,8 @@ final class FallbackRecoveryScanner {
 
   private void checkSegment(SegmentDescription description) {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
-    if (classifier.isRunning(replicas.getFirst())) {
+    if (classifier.isRunning(replicas.getFirst())
+        && description.getSegment().getEpoch() >= firstEpoch) {
       return;
     }
     scheduleScan();

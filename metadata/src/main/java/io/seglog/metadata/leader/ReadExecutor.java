@@ -135,7 +135,10 @@ final class ReadExecutor {
                       ? Result.ofFailure(ShardLeader.NOT_LEADER)
                       : Result.ofValue(
                           OperationResult.newBuilder()
-                              .setShardHealth(health.toBuilder().setFull(budget.isFull()))
+                              .setShardHealth(
+                                  health.toBuilder()
+                                      .setFull(budget.isFull())
+                                      .setGeneration(state.getGeneration()))
                               .build()
                               .toByteString())));
     } else {

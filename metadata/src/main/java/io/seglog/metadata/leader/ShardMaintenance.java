@@ -42,11 +42,17 @@ final class ShardMaintenance implements ShardListener {
         ReplicaBatcher.ofNotices(
             context,
             ReplicaMethods.DELETE_REPLICAS,
-            segments -> DeleteReplicasRequest.newBuilder().addAllSegments(segments).build());
+            segments ->
+                DeleteReplicasRequest.newBuilder()
+                    .addAllSegments(segments)
+                    .setShardGeneration(state.getGeneration().getNumber())
+                    .build());
     deleter = new TopicDeleter(context, proposer);
     retention = new RetentionScheduler(context, proposer);
     sealTimeCorrector = new SealTimeCorrector(state.getSealTimes(), proposer);
-    fallbackScanner = new FallbackRecoveryScanner(context, state.getTopics());
+    fallbackScanner =
+        new FallbackRecoveryScanner(
+            context, state.getTopics(), state.getGeneration().getFirstEpoch());
     repairPlanner = new RepairPlanner(context, state.getTopics());
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
     compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());

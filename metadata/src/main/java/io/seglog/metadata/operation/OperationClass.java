@@ -27,7 +27,7 @@ public enum OperationClass {
     return switch (operation.getKindCase()) {
       case SEAL_AND_OPEN -> SEAL;
       case GET_RANGE -> RANGE_READ;
-      case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE -> TOPIC_CHANGE;
+      case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE, RESUME_CLEANUP -> TOPIC_CHANGE;
       case LOOKUP_TOPIC,
           CHECK_CHANGE,
           LIST_SEGMENTS,

@@ -55,6 +55,7 @@ public final class Operations {
       case LIST_GROUP_TOPICS -> OptionalInt.of(operation.getListGroupTopics().getShardId());
       case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
       case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
+      case RESUME_CLEANUP -> OptionalInt.of(operation.getResumeCleanup().getShardId());
       default -> OptionalInt.empty();
     };
   }
@@ -84,7 +85,13 @@ public final class Operations {
       case READ_GROUP_STATE -> getNameHash(operation.getReadGroupState().getKey());
       case UPDATE_REPLICA ->
           getNameHash(operation.getUpdateReplica().getReplica().getSegment().getRange());
-      case LIST_TOPICS, LIST_GROUP_TOPICS, LIST_REPLICAS, GET_SHARD_HEALTH, KIND_NOT_SET -> 0;
+      case LIST_TOPICS,
+          LIST_GROUP_TOPICS,
+          LIST_REPLICAS,
+          GET_SHARD_HEALTH,
+          RESUME_CLEANUP,
+          KIND_NOT_SET ->
+          0;
     };
   }
 

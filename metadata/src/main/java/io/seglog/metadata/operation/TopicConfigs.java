@@ -232,6 +232,12 @@ public final class TopicConfigs {
     return findSetting(key).map(Setting::key).orElse(key);
   }
 
+  /** Returns whether the normalized {@code key} decides which records a topic keeps. */
+  public static boolean isCleanupKey(String key) {
+    return Stream.of(RETENTION_MILLIS, RETENTION_BYTES, CLEANUP_POLICY)
+        .anyMatch(setting -> setting.key().equals(key));
+  }
+
   public static boolean isKnownKey(String key) {
     return findSetting(key).isPresent();
   }

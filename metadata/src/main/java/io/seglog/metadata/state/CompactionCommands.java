@@ -35,7 +35,7 @@ final class CompactionCommands {
       return Reply.EMPTY;
     }
     CompactionState state =
-        allocateOutput(range.getCompaction())
+        allocateOutput(range.getCompaction(), context)
             .setCompactor(request.getCompactor())
             .setRemovesTombstones(schedule.computeTombstoneExpiryMillis() <= nowMillis)
             .build();
@@ -79,7 +79,7 @@ final class CompactionCommands {
       completePass(range, output, context);
       context.reportRangeExpiry(topic, rangeId.index());
     } else {
-      range.setCompaction(allocateOutput(range.getCompaction()).build());
+      range.setCompaction(allocateOutput(range.getCompaction(), context).build());
     }
     return Reply.EMPTY;
   }
@@ -120,8 +120,13 @@ final class CompactionCommands {
     endPass(range);
   }
 
-  private static CompactionState.Builder allocateOutput(CompactionState state) {
-    return state.toBuilder().setOutputEpoch(Math.decrementExact(state.getOutputEpoch()));
+  private static CompactionState.Builder allocateOutput(
+      CompactionState state, CommandContext context) {
+    return state.toBuilder()
+        .setOutputEpoch(
+            Math.min(
+                Math.decrementExact(state.getOutputEpoch()),
+                -context.generation().getFirstEpoch()));
   }
 
   private static Result<Reply> createRefusal(CommitCompaction output, String reason) {

@@ -26,7 +26,7 @@ public final class CompactionSchedule {
   public static Optional<CompactionSchedule> findSchedule(Topic topic, int rangeIndex) {
     Range range = topic.getRange(rangeIndex);
     return Optional.ofNullable(range.getChain())
-        .filter(_ -> topic.isCompacted() && !topic.isDeleting())
+        .filter(_ -> topic.isCompacted() && !topic.isDeleting() && !topic.isCleanupSuspended())
         .map(chain ->
             new CompactionSchedule(
                 topic.getConfig().getCompaction(), range.getCompaction(), chain));

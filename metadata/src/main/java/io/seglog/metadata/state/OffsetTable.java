@@ -83,6 +83,18 @@ final class OffsetTable {
         .addAllResetMarkers(markers.listRecords());
   }
 
+  /** Supersedes the epoch of every entry, and the next {@code skippedCount} epochs. */
+  void raiseEpochs(long skippedCount) {
+    lastEpoch += skippedCount;
+    for (GroupEntry entry : List.copyOf(listEntries())) {
+      GroupRecord.Builder record = entry.toRecord().toBuilder();
+      record.getOffsetsBuilder().setEpoch(++lastEpoch);
+      record.getAdvanceBuilder().clearRequestId();
+      removeEntry(entry);
+      addEntry(record.build());
+    }
+  }
+
   Collection<GroupEntry> listEntries() {
     return entriesInGroupOrder.values();
   }

@@ -146,6 +146,23 @@ public final class Range {
         getProducerStateExpiryMillis());
   }
 
+  /** Returns the earliest time at which retention or compaction could remove a record. */
+  long computeCleanupMillis(TopicConfig config) {
+    if (chain == null) {
+      return Expiry.NEVER;
+    }
+    return Math.min(
+        chain.computeExpiryMillis(config),
+        config.hasCompaction()
+            ? new CompactionSchedule(config.getCompaction(), compaction, chain).computeOrderMillis()
+            : Expiry.NEVER);
+  }
+
+  /** Makes the next epoch at least {@code minEpoch}. A call that starts it must follow. */
+  void skipEpochsBelow(int minEpoch) {
+    epoch = Math.max(epoch, minEpoch - 1);
+  }
+
   /** Seals the active segment. A call that starts the next epoch must follow. */
   void sealSegment(
       StorageTable storages,
@@ -158,7 +175,7 @@ public final class Range {
     if (chain == null) {
       chain = new SegmentChain(storages, ChainRecord.getDefaultInstance());
     }
-    if (seal.getEndOffset() > segment.getBaseOffset() || seal.getUnclean()) {
+    if (seal.getEndOffset() > segment.getBaseOffset() || seal.getUnclean() || leavesGap) {
       chain.appendSegment(segment, seal, leavesGap, timeMillis);
     } else {
       onDeleted.accept(segment);

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
+import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.EvictProducerState;
@@ -46,7 +47,17 @@ final class RangeCommands {
       CommandContext context) {
     RangeId rangeId = RangeId.fromKey(request.getRange());
     Range range = topic.materializeRange(rangeId.index());
-    Result<Reply> reply = Result.ofValue(() -> describeSealedRange(topic, request));
+    Result<Reply> reply =
+        Result.ofValue(() -> describeSealedRange(topic, request, context.generation()));
+    boolean predatesRecovery =
+        Generations.predatesRecovery(context.generation(), request.getExpectedEpoch());
+    if (predatesRecovery && !range.isIdle() && request.getExpectedEpoch() > range.getEpoch()) {
+      // The sender would take the active segment for one that was opened for it.
+      return Result.ofFailure(
+          ErrorCode.RANGE_UNAVAILABLE,
+          "range %s: expected_epoch=%d is from the shard's lost log"
+              .formatted(rangeId, request.getExpectedEpoch()));
+    }
     if (range.getEpoch() != request.getExpectedEpoch()) {
       return reply;
     }
@@ -64,7 +75,8 @@ final class RangeCommands {
       range.sealSegment(
           storages,
           request.getSeal(),
-          request.getSeal().getUnclean() && context.version() >= GAP_COMMAND_VERSION,
+          (request.getSeal().getUnclean() && context.version() >= GAP_COMMAND_VERSION)
+              || (predatesRecovery && context.generation().getLeavesGaps()),
           context.timeMillis(),
           context.createDeletionReporter(rangeId));
 
@@ -74,6 +86,7 @@ final class RangeCommands {
         context.listener().onReplicasListed(ReplicaSet.fromSegment(sealed));
       }
     }
+    range.skipEpochsBelow(context.generation().getFirstEpoch());
     if (successor.isEmpty()) {
       range.startIdleEpoch(request.getIdleLeaderId());
     } else if (openError != null) {
@@ -174,7 +187,9 @@ final class RangeCommands {
           .rangeMemory()
           .updateRange(
               range,
-              () -> range.applyRetention(topic.getConfig(), context.timeMillis(), onDeleted));
+              () ->
+                  range.applyRetention(
+                      topic.getRetentionConfig(), context.timeMillis(), onDeleted));
       if (range.getStartOffset() != oldStartOffset) {
         context
             .listener()
@@ -228,14 +243,17 @@ final class RangeCommands {
     return range.getEpoch() < MAX_SEGMENT_EPOCH ? null : "epoch has reached " + MAX_SEGMENT_EPOCH;
   }
 
-  private static OperationResult describeSealedRange(Topic topic, SealAndOpen request) {
+  private static OperationResult describeSealedRange(
+      Topic topic, SealAndOpen request, ShardGeneration generation) {
     int rangeIndex = request.getRange().getIndex();
     RangeState.Builder state = topic.describeRange(rangeIndex);
-    if (request.hasSeal()) {
-      topic
-          .getRange(rangeIndex)
-          .findEndOffset(request.getExpectedEpoch())
-          .ifPresent(state::setAppliedEndOffset);
+    Range range = topic.getRange(rangeIndex);
+    int epoch = request.getExpectedEpoch();
+    // An earlier generation's segment that the chain lacks need not have been empty.
+    if (request.hasSeal()
+        && (!Generations.predatesRecovery(generation, epoch)
+            || range.findSegment(epoch).isPresent())) {
+      range.findEndOffset(epoch).ifPresent(state::setAppliedEndOffset);
     }
     return OperationResult.newBuilder().setRange(state).build();
   }

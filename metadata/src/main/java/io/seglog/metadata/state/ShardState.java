@@ -18,10 +18,12 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.ReplicaStatus;
+import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
@@ -56,6 +58,7 @@ public final class ShardState {
   private final GroupStateTable groupStates;
   private final TopicCommands topicCommands;
   private final SealTimes sealTimes;
+  private ShardGeneration generation;
 
   public ShardState(int shardId) {
     this(shardId, ShardRecord.getDefaultInstance());
@@ -63,10 +66,32 @@ public final class ShardState {
 
   ShardState(int shardId, ShardRecord record) {
     topics = new TopicTable(shardId, record);
+    generation = record.getGeneration();
     offsets = new OffsetTable(record);
     groupStates = new GroupStateTable(record);
     sealTimes = new SealTimes(topics, record.getPassedTimeMillis());
     topicCommands = new TopicCommands(topics, offsets, record);
+  }
+
+  public ShardGeneration getGeneration() {
+    return generation;
+  }
+
+  /** Returns whether a segment that was active at the last recovery still awaits its gap. */
+  public boolean hasPendingGaps() {
+    return generation.getLeavesGaps()
+        && topics.listTopics().stream()
+            .flatMap(topic -> topic.listActiveSegments().stream())
+            .anyMatch(
+                active -> Generations.predatesRecovery(generation, active.getSegment().getEpoch()));
+  }
+
+  /** Raises every epoch that outlives its topic or group above those of the lost log. */
+  void startGeneration(ShardGeneration newGeneration, long groupEpochIncrement) {
+    generation = newGeneration;
+    topics.raiseEpochFloors(generation.getFirstEpoch());
+    offsets.raiseEpochs(groupEpochIncrement);
+    groupStates.removeEntries(groupStates.getLastWrite() + groupEpochIncrement);
   }
 
   public TopicTable getTopics() {
@@ -106,6 +131,7 @@ public final class ShardState {
             batch.getMaxHistoryEntryCount(),
             topics.getRangeMemory(),
             topics.getStorages(),
+            generation,
             listener);
     sealTimes.recordBatch(batch, context);
     offsets.getMarkers().removeExpiredMarkers(context.earliestMillis());
@@ -193,7 +219,8 @@ public final class ShardState {
     long expiryMillis = offsets.computeExpiryMillis(topic.getId());
     for (int index = 0; index < topic.getRangeCount(); index++) {
       expiryMillis =
-          Math.min(expiryMillis, topic.getRange(index).computeExpiryMillis(topic.getConfig()));
+          Math.min(
+              expiryMillis, topic.getRange(index).computeExpiryMillis(topic.getRetentionConfig()));
     }
     return expiryMillis;
   }
@@ -205,6 +232,9 @@ public final class ShardState {
   /** Captures everything but the topics and the group entries. */
   Supplier<ShardRecord.Builder> captureHeader() {
     var record = ShardRecord.newBuilder().setPassedTimeMillis(sealTimes.getPassedMillis());
+    if (generation.getNumber() > 0) {
+      record.setGeneration(generation);
+    }
     topics.writeTo(record);
     offsets.writeTo(record);
     groupStates.writeTo(record);
@@ -270,6 +300,7 @@ public final class ShardState {
                 .setReplicaStatus(checkReplica(update.getReplica()))
                 .build());
       }
+      case RESUME_CLEANUP -> resumeCleanup(operation.getResumeCleanup(), context);
       case START_COMPACTION ->
           topics
               .resolveTopic(operation.getStartCompaction().getRange())
@@ -320,6 +351,17 @@ public final class ShardState {
     return Reply.EMPTY;
   }
 
+  private Result<Reply> resumeCleanup(ResumeCleanup request, CommandContext context) {
+    if (request.getGeneration() != generation.getNumber()) {
+      return Result.ofFailure(
+          ErrorCode.STALE_EPOCH,
+          "generation=%d is not the shard's current one, %d"
+              .formatted(request.getGeneration(), generation.getNumber()));
+    }
+    topics.listTopics().forEach(context::resumeCleanup);
+    return Reply.EMPTY;
+  }
+
   private Result<RangeState> describeRange(RangeKey range) {
     return topics.resolveTopic(range).map(topic -> topic.describeRange(range.getIndex()).build());
   }
@@ -339,7 +381,8 @@ public final class ShardState {
   private ReplicaStatus checkReplica(CheckReplica request) {
     SegmentKey key = request.getSegment();
     Result<Topic> topic = topics.resolveTopic(key.getRange());
-    var status = ReplicaStatus.newBuilder();
+    var status =
+        ReplicaStatus.newBuilder().setUnexamined(Generations.isUnexamined(generation, request));
     if (topic.isFailure()) {
       return status.setDeletable(topic.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).build();
     }

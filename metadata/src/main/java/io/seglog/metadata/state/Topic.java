@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,12 @@ public final class Topic {
 
   /** An override with its two strings, without their characters. */
   private static final int CONFIG_ENTRY_SIZE_BYTES = 136;
+
+  private static final TopicConfig UNLIMITED_RETENTION =
+      TopicConfig.newBuilder()
+          .setRetentionMillis(TopicConfigs.UNLIMITED)
+          .setRetentionBytes(TopicConfigs.UNLIMITED)
+          .build();
 
   private final String name;
   private final TopicId id;
@@ -49,12 +56,14 @@ public final class Topic {
 
   private TopicConfig config;
   private @Nullable Long deleteRequestId;
+  private boolean cleanupSuspended;
 
   Topic(StorageTable storages, TopicRecordOrBuilder record) {
     name = record.getName();
     id = TopicId.fromKey(record.getTopicId());
     issuedAtMillis = record.getIssuedAtMillis();
     version = record.getVersion();
+    cleanupSuspended = record.getCleanupSuspended();
     configOverrides = List.copyOf(record.getConfigOverridesList());
     inheritedKeys = List.copyOf(record.getInheritedKeysList());
     requestedKeys =
@@ -71,6 +80,7 @@ public final class Topic {
     id = source.id;
     issuedAtMillis = source.issuedAtMillis;
     version = source.version;
+    cleanupSuspended = source.cleanupSuspended;
     configOverrides = source.configOverrides;
     inheritedKeys = source.inheritedKeys;
     requestedKeys = source.requestedKeys;
@@ -91,7 +101,7 @@ public final class Topic {
     return version;
   }
 
-  int getFirstEpoch() {
+  public int getFirstEpoch() {
     return ranges.getFirstEpoch();
   }
 
@@ -152,6 +162,31 @@ public final class Topic {
 
   public TopicConfig getConfig() {
     return config;
+  }
+
+  /**
+   * Returns whether retention and compaction wait, since a recovery may have restored an old
+   * config.
+   */
+  public boolean isCleanupSuspended() {
+    return cleanupSuspended;
+  }
+
+  /** Returns whether only the suspension keeps retention or compaction from removing records. */
+  public boolean isCleanupOverdue(long nowMillis) {
+    return cleanupSuspended
+        && IntStream.range(0, ranges.getCount())
+            .mapToObj(ranges::getRange)
+            .anyMatch(range -> range.computeCleanupMillis(config) <= nowMillis);
+  }
+
+  void resumeCleanup() {
+    cleanupSuspended = false;
+  }
+
+  /** Returns the config that retention applies. */
+  TopicConfig getRetentionConfig() {
+    return cleanupSuspended ? UNLIMITED_RETENTION : config;
   }
 
   long getDeleteRequestId() {
@@ -287,6 +322,7 @@ public final class Topic {
             .setVersion(version)
             .addAllConfigOverrides(configOverrides)
             .addAllInheritedKeys(inheritedKeys)
+            .setCleanupSuspended(cleanupSuspended)
             .addAllRequestedKeys(requestedKeys);
     if (deleteRequestId != null) {
       record.setDeleteRequestId(deleteRequestId);

@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -179,6 +180,11 @@ final class TopicCommands {
     }
     TopicConfig oldConfig = topic.getConfig();
     changeTopic(topic, newRangeCount, listConfigChanges(topic, command, context), command, context);
+    if (command.getConfigChangesList().stream()
+        .map(ConfigEntry::getKey)
+        .anyMatch(TopicConfigs::isCleanupKey)) {
+      context.resumeCleanup(topic);
+    }
     if (!topic.getConfig().equals(oldConfig)) {
       for (int index = 0; index < oldRangeCount; index++) {
         CompactionCommands.endPass(topic.getRange(index));

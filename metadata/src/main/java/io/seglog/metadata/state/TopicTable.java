@@ -211,6 +211,14 @@ public final class TopicTable {
     }
   }
 
+  int findMaxEpochFloor() {
+    return Arrays.stream(epochFloors).max().orElseThrow();
+  }
+
+  void raiseEpochFloors(int minEpoch) {
+    Arrays.setAll(epochFloors, index -> Math.max(epochFloors[index], minEpoch));
+  }
+
   void writeTo(ShardRecord.Builder record) {
     Arrays.stream(epochFloors).forEach(record::addEpochFloors);
     record.addAllStorages(storages.listStorages()).setTopicCount(topicsById.size());

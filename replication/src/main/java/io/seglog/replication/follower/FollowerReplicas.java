@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,6 +71,7 @@ public final class FollowerReplicas {
 
   private final ProducerUsage producerUsage = new ProducerUsage();
   private Consumer<SegmentId> unresolvedListener = _ -> {};
+  private Predicate<SegmentId> openFilter = _ -> true;
   private long receivedBytes;
 
   public FollowerReplicas(PeerContext context, Listener listener) {
@@ -105,6 +107,11 @@ public final class FollowerReplicas {
 
   public void setUnresolvedListener(Consumer<SegmentId> unresolvedListener) {
     this.unresolvedListener = unresolvedListener;
+  }
+
+  /** Refuses the opening of each segment that fails {@code openFilter}. */
+  public void setOpenFilter(Predicate<SegmentId> openFilter) {
+    this.openFilter = openFilter;
   }
 
   public boolean hasReplica(SegmentId segmentId) {
@@ -200,7 +207,8 @@ public final class FollowerReplicas {
     boolean allowed =
         segmentId.epoch() > fencedEpochsByRange.getOrDefault(segmentId.rangeId(), -1)
             && (replica == null || segmentId.epoch() > replica.segmentId.epoch())
-            && context.loop().store().findSegment(segmentId) == null;
+            && context.loop().store().findSegment(segmentId) == null
+            && openFilter.test(segmentId);
     if (!allowed) {
       rejectedOpenCount.increment();
     }

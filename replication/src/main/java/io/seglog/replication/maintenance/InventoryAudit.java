@@ -142,6 +142,20 @@ public final class InventoryAudit {
     });
   }
 
+  /**
+   * Audits at once, or soon after a running audit, because a shard's state has been replaced.
+   * Thread-safe.
+   */
+  public void auditNow() {
+    eventLoop.execute(() -> {
+      nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
+      if (auditTimer != null) {
+        auditTimer.cancel();
+        startAudit();
+      }
+    });
+  }
+
   private void scheduleAudit() {
     long maxDelayNanos = nextIntervalNanos;
     if (isEarlyAuditRequested && maxDelayNanos > EARLY_INTERVAL_NANOS) {

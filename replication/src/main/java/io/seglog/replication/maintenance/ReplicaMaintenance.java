@@ -44,9 +44,13 @@ public final class ReplicaMaintenance {
         .registerNotice(
             ReplicaMethods.DELETE_REPLICAS,
             request ->
-                request
-                    .getSegmentsList()
-                    .forEach(key -> reconciler.deleteReplica(SegmentId.fromKey(key))));
+                request.getSegmentsList().stream()
+                    .map(SegmentId::fromKey)
+                    // A replaced generation may delete what its successor lists.
+                    .filter(id ->
+                        request.getShardGeneration()
+                            >= context.metadata().getShardGeneration(id.rangeId().getTopicId()))
+                    .forEach(reconciler::deleteReplica));
     inventory = new LoopInventory(context, queue, reconciler);
     new Scrubber(context).scheduleFirstScrub();
   }

@@ -19,10 +19,13 @@ import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +55,10 @@ final class ReplicaReconciler {
   private final ReplicaClassifier classifier;
   private final ShardRequestLimiter shardRequests;
   private final Map<Integer, ConcurrencyLimiter> completionReportsByShard = new HashMap<>();
+
+  /** A subset of the store's replicas. */
+  private final Set<SegmentId> keptIds = new HashSet<>();
+
   private final LongAdder deletionCount;
   private final LongAdder replacementCount;
   private final LongAdder failedStepCount;
@@ -71,6 +78,10 @@ final class ReplicaReconciler {
             context.membership(), context.environment().clock(), context.settings());
     shardRequests = new ShardRequestLimiter(context.environment().eventLoop());
     Metrics metrics = context.environment().metrics();
+    metrics.registerGauge(
+        "replicas_unlisted",
+        "Replicas that are kept, because the recovery of their shard did not see their records.",
+        keptIds::size);
     deletionCount =
         metrics.registerCounter(
             "replicas_deleted", "Replicas deleted on the answer of their shard.");
@@ -85,6 +96,7 @@ final class ReplicaReconciler {
 
   /** Deletes a replica. Only an explicit answer of the owning shard justifies this call. */
   void deleteReplica(SegmentId segmentId) {
+    keptIds.remove(segmentId);
     activeReplicas.releaseSegment(segmentId);
     StoredSegment replica = store.findSegment(segmentId);
     if (replica != null) {
@@ -144,6 +156,13 @@ final class ReplicaReconciler {
       completeListedReplica(segmentId, segment, /* followsCopy= */ false, callback);
     } else if (segment.hasEndOffset() && isReplacementNeeded(order, segment)) {
       replaceOtherReplica(segmentId, order, segment, callback);
+    } else if (status.getUnexamined() && hasUnlistedRecords(replica, status)) {
+      if (keptIds.add(segmentId)) {
+        LOG.warn(
+            "keeping segment={}, whose records the recovery of its shard did not see", segmentId);
+      }
+      activeReplicas.releaseSegment(segmentId);
+      callback.accept(Outcome.RECONCILED);
     } else if (status.getDeletable()) {
       deleteReplica(segmentId);
       callback.accept(Outcome.RECONCILED);
@@ -162,6 +181,17 @@ final class ReplicaReconciler {
       }
       callback.accept(Outcome.RETRY_LATER);
     }
+  }
+
+  private static boolean hasUnlistedRecords(@Nullable StoredSegment replica, ReplicaStatus status) {
+    SegmentInfo segment = status.getSegment();
+    return replica != null
+        && replica.getEndOffset() > replica.getBaseOffset()
+        && (!status.hasSegment()
+            || (segment.hasEndOffset()
+                && (segment.getUnclean()
+                    || replica.getEndOffset() > segment.getEndOffset()
+                    || replica.getBaseOffset() != segment.getBaseOffset())));
   }
 
   private void completeListedReplica(

@@ -85,7 +85,7 @@ final class SegmentCopier {
   static boolean isComplete(@Nullable StoredSegment replica, SegmentInfo segment) {
     return replica != null
         && replica.isIntactUpTo(segment.getEndOffset())
-        && !isOutdated(replica, segment);
+        && !needsReplacement(replica, segment);
   }
 
   /**
@@ -99,7 +99,11 @@ final class SegmentCopier {
   }
 
   private static boolean needsReplacement(StoredSegment replica, SegmentInfo segment) {
-    return replica.isDamaged() || isOutdated(replica, segment);
+    // An earlier generation of the shard can have applied a lower end.
+    boolean hasLowerSeal =
+        replica.getSealedEndOffset() != StoredSegment.NOT_SEALED
+            && replica.getSealedEndOffset() < segment.getEndOffset();
+    return replica.isDamaged() || hasLowerSeal || isOutdated(replica, segment);
   }
 
   /** Copies what the local replica lacks, for as long as {@code isNeeded} holds. */

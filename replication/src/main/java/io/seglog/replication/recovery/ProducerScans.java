@@ -24,14 +24,30 @@ final class ProducerScans {
 
   /**
    * Adds the batches of {@code stored} in [{@code startOffset}, {@code endOffset}) to {@code
-   * table}.
+   * table}. A later seal makes it fail. An earlier one may be unknown to a recovered shard.
    */
   record Scan(
       StoredSegment stored,
       long startOffset,
       long endOffset,
       ProducerTable table,
-      Consumer<Result<Empty>> callback) {}
+      Consumer<Result<Empty>> callback,
+      boolean wasSealed) {
+    Scan(
+        StoredSegment stored,
+        long startOffset,
+        long endOffset,
+        ProducerTable table,
+        Consumer<Result<Empty>> callback) {
+      this(
+          stored,
+          startOffset,
+          endOffset,
+          table,
+          callback,
+          stored.getSealedEndOffset() != StoredSegment.NOT_SEALED);
+    }
+  }
 
   private final PeerContext context;
   private final LongAdder scanCount;
@@ -76,7 +92,8 @@ final class ProducerScans {
   private void readChunk(Scan scan, long offset) {
     if (offset >= scan.endOffset()) {
       finishScan(scan, Result.DONE);
-    } else if (scan.stored().getSealedEndOffset() != StoredSegment.NOT_SEALED) {
+    } else if (!scan.wasSealed()
+        && scan.stored().getSealedEndOffset() != StoredSegment.NOT_SEALED) {
       finishScan(
           scan, Result.ofFailure(ErrorCode.RANGE_UNAVAILABLE, "another broker sealed the segment"));
     } else {

@@ -113,7 +113,12 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
                       .checkUsageAccess(((UsageRequest) call.getRequest()).getNamePrefix())));
       case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
-      case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY, CHANGE_CLUSTER_SETTINGS ->
+      case INITIALIZE_CLUSTER,
+          MANAGE_BROKER,
+          SEAL_UNCLEANLY,
+          RECOVER_SHARD,
+          RESUME_SHARD_CLEANUP,
+          CHANGE_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.ALTER));
       default ->
           call.sendFailure(ErrorCode.NOT_AUTHORIZED, "no permission allows request type=" + type);

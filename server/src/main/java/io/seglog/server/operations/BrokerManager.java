@@ -325,10 +325,18 @@ record BrokerManager(
                 forwardRequest(
                     command, command.getRequest().toBuilder().setStorageId(storage.getStorageId()))
             : () -> membership.declareLost(storage, exclusionCallback);
+    Consumer<Result<Empty>> lastStep =
+        Result.forwardFailure(command::sendResult, _ -> command.runIfAwaited(exclusion));
     new LossVerifier(membership, caller)
         .verifyLoss(
             storage,
-            Result.forwardFailure(command::sendResult, _ -> command.runIfAwaited(exclusion)));
+            result -> {
+              if (result.isSuccess() && !command.getRequest().getAcceptsShardLoss()) {
+                new QuorumGuard(membership, caller).checkExclusion(storage, lastStep);
+              } else {
+                lastStep.accept(result);
+              }
+            });
   }
 
   /** An exclusion stops its broker, so another one must store and gossip it. */

@@ -100,7 +100,14 @@ public final class ClusterHealthService {
     FanOut.<ShardInfo, Boolean>collectValues(
         shards,
         (shard, done) -> inspectShard(shard, report, () -> done.accept(true)),
-        _ -> callback.accept(Result.ofValue(report.buildHealth())));
+        _ ->
+            new QuorumGuard(control.membership(), caller)
+                .listUsableVoters(
+                    shards.stream().filter(report::isUnavailable).toList(),
+                    voters -> {
+                      voters.forEach(report::addUnavailableVoters);
+                      callback.accept(Result.ofValue(report.buildHealth()));
+                    }));
   }
 
   private void inspectShard(ShardInfo shard, HealthReport report, Runnable callback) {

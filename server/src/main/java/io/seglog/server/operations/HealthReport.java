@@ -39,6 +39,8 @@ final class HealthReport {
   private final Set<Integer> awaitedVoterIds = new TreeSet<>();
   private final Set<Integer> degradedShardIds = new TreeSet<>();
   private final Set<Integer> fullShardIds = new TreeSet<>();
+  private final Set<Integer> overdueShardIds = new TreeSet<>();
+  private final Set<Integer> lostShardIds = new TreeSet<>();
   private final Set<Integer> colocatedShardIds = new TreeSet<>();
   private final Set<String> criticalDomains = new TreeSet<>();
   private final List<StalledRange> stalledRanges = new ArrayList<>();
@@ -60,6 +62,17 @@ final class HealthReport {
     this.membership = membership;
     this.refusedBrokers = refusedBrokers;
     domains = FailureDomains.of(membership);
+  }
+
+  boolean isUnavailable(ShardInfo shard) {
+    return unavailableShardIds.contains(shard.getShardId());
+  }
+
+  /** Adds the voters of a shard that did not answer. */
+  void addUnavailableVoters(QuorumGuard.Voters voters) {
+    if (!voters.canReachQuorum()) {
+      lostShardIds.add(voters.shardId());
+    }
   }
 
   void addUnavailableShard(ShardInfo shard) {
@@ -108,6 +121,9 @@ final class HealthReport {
     });
     members.forEach(member -> storageIds.add(member.getMember().getStorageId()));
     hasUnknownMembers |= members.isEmpty();
+    if (shardHealth.getOverdueTopicCount() > 0) {
+      overdueShardIds.add(shard.getShardId());
+    }
     if (shardHealth.getFull()) {
       fullShardIds.add(shard.getShardId());
     }
@@ -274,10 +290,15 @@ final class HealthReport {
           true,
           "shards without a quorum, whose topics refuse lookups and rolls: "
               + formatIds(unavailableShardIds),
-          awaitedVoterIds.isEmpty()
-              ? "wait for the election; if this persists, read the logs of the voters in: seglog"
-                  + " shard list"
-              : describeAwaitedBrokers(awaitedVoterIds));
+          describeQuorumRemedy());
+    }
+    if (!overdueShardIds.isEmpty()) {
+      addProblem(
+          false,
+          "recovered shards in which retention or compaction is due, but suspended: "
+              + formatIds(overdueShardIds),
+          "check the configs of their topics, which may be outdated, then run: seglog shard"
+              + " resume-cleanup ID");
     }
     if (!fullShardIds.isEmpty()) {
       addProblem(
@@ -293,6 +314,27 @@ final class HealthReport {
           "shards with a voter that is unreachable or catching up: " + formatIds(degradedShardIds),
           "wait for its return or replacement; see: seglog shard list");
     }
+  }
+
+  private String describeQuorumRemedy() {
+    String command =
+        "seglog shard recover %s --accept-data-loss"
+            .formatted(unavailableShardIds.size() == 1 ? formatIds(unavailableShardIds) : "ID");
+    if (!lostShardIds.isEmpty()) {
+      return "half or more of the voters of shards %s have lost or damaged disks; %srun for each: %s"
+          .formatted(
+              formatIds(lostShardIds),
+              awaitedVoterIds.isEmpty()
+                  ? ""
+                  : "restart those of brokers %s that can return, then "
+                      .formatted(formatIds(awaitedVoterIds)),
+              command);
+    }
+    return (awaitedVoterIds.isEmpty()
+            ? "if no election ends this, read the logs of the voters in: seglog shard list"
+            : describeAwaitedBrokers(awaitedVoterIds))
+        + "; if half or more of a shard's voters cannot return, run: "
+        + command;
   }
 
   private void addColocationProblem() {

@@ -1,6 +1,5 @@
 package io.seglog.server.operations;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.health.ShardReplicaSets;
 import io.seglog.metadata.hosting.CapturedLog;
@@ -236,7 +235,7 @@ final class ShardLogInspector {
             Optional.of(
                 new Replay(
                     position.orElseThrow(), ShardReplicaSets.replayLog(shardId, log, storageId)));
-      } catch (InvalidProtocolBufferException | RuntimeException | AssertionError e) {
+      } catch (RuntimeException | AssertionError e) {
         LOG.warn("cannot replay the log of shardId={}", shardId, e);
       }
       callback.accept(replay);

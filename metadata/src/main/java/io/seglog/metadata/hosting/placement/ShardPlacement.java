@@ -57,6 +57,12 @@ public final class ShardPlacement {
     return votersByShard;
   }
 
+  /** Returns well-spread voters among {@code brokers}, the first of which is the first voter. */
+  public static List<MemberId> selectVoters(List<Member> brokers) {
+    return new ShardPlacement(List.of())
+        .assignVoters(brokers, Math.min(brokers.size(), computeVoterCount(brokers.size())));
+  }
+
   /** Returns the number of voters that each shard reaches with {@code brokerCount} brokers. */
   public static int computeVoterCount(int brokerCount) {
     return brokerCount < BROKER_COUNT_FOR_MAX_VOTERS ? MIN_VOTER_COUNT : MAX_VOTER_COUNT;

@@ -1,0 +1,119 @@
+package io.seglog.cli.command;
+
+import io.seglog.cli.launcher.Polling;
+import io.seglog.cli.output.Terminal;
+import io.seglog.client.admin.Admin;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.StalledRange;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+
+/** Polls the recovery of one shard until it serves every range that waits for no broker. */
+final class ShardRecoverer {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration NO_TIMEOUT = Duration.ofNanos(Long.MAX_VALUE);
+
+  private final Admin admin;
+  private final Terminal terminal;
+  private final Duration timeout;
+  private final int shardId;
+  private final int knownGeneration;
+  private final Set<TopicRange> attemptedRanges = new HashSet<>();
+  private final List<String> sealedRanges = new ArrayList<>();
+  private RecoverShardResponse response = RecoverShardResponse.getDefaultInstance();
+  private OptionalLong firstFailureNanos = OptionalLong.empty();
+
+  /** {@code timeout} limits the repetition of failed attempts, but not a running one. */
+  ShardRecoverer(Admin admin, Terminal terminal, Duration timeout, ShardInfo shard) {
+    this.admin = admin;
+    this.terminal = terminal;
+    this.timeout = timeout;
+    shardId = shard.getShardId();
+    knownGeneration = shard.getGeneration();
+  }
+
+  ShardRecoveryReports.Report recoverShard() {
+    Polling.waitUntil(NO_TIMEOUT, POLL_INTERVAL, () -> pollRecovery() && !sealLostRanges());
+    // The other stalled ranges have enough replicas, which are recovering them.
+    Polling.waitUntil(
+        timeout,
+        POLL_INTERVAL,
+        () ->
+            pollRecovery()
+                && !sealLostRanges()
+                && response.getStalledRangesList().stream()
+                    .allMatch(range -> countAbsentReplicas(range) > 1));
+    return ShardRecoveryReports.createReport(
+        shardId,
+        response.getGeneration(),
+        sealedRanges,
+        Stream.concat(
+                response.getStalledRangesList().stream(),
+                response.getLostSegmentRangesList().stream())
+            .map(ShardRecoverer::formatRange)
+            .distinct()
+            .toList());
+  }
+
+  private boolean pollRecovery() {
+    String previousWork = response.getRemainingWork();
+    response = admin.recoverShard(shardId, knownGeneration).join();
+    if (!response.getPreviousFailure().isEmpty()) {
+      String message =
+          "an attempt to recover shard %d failed: %s"
+              .formatted(shardId, response.getPreviousFailure());
+      firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(System.nanoTime()));
+      if (System.nanoTime() - firstFailureNanos.getAsLong() > timeout.toNanos()) {
+        throw new CommandException(
+            CommandException.RETRYABLE_STATUS,
+            message + "\nAnother one is running. Repeat the command to see its result.");
+      }
+      terminal.printMessage("Retrying, because " + message);
+    }
+    if (!response.hasGeneration() && !response.getRemainingWork().equals(previousWork)) {
+      terminal.printMessage("Shard %d: %s".formatted(shardId, response.getRemainingWork()));
+    }
+    return response.hasGeneration();
+  }
+
+  /** Seals the ranges for which nothing can return. Returns whether further ones may follow. */
+  private boolean sealLostRanges() {
+    int previousCount = sealedRanges.size();
+    Stream.concat(
+            response.getStalledRangesList().stream()
+                .filter(range -> range.getLostBrokerIdsCount() > 1),
+            response.getLostSegmentRangesList().stream())
+        .filter(range -> range.getAwaitedBrokerIdsCount() == 0)
+        .forEach(this::sealRange);
+    return sealedRanges.size() > previousCount;
+  }
+
+  private void sealRange(StalledRange range) {
+    var topicRange = new TopicRange(range.getTopicName(), range.getRangeIndex());
+    if (attemptedRanges.add(topicRange)) {
+      try {
+        admin.sealUncleanly(topicRange).join();
+        sealedRanges.add(formatRange(range));
+      } catch (CompletionException e) {
+        terminal.printMessage(
+            "Range %s is not sealed: %s".formatted(formatRange(range), e.getMessage()));
+      }
+    }
+  }
+
+  private static int countAbsentReplicas(StalledRange range) {
+    return range.getAwaitedBrokerIdsCount() + range.getLostBrokerIdsCount();
+  }
+
+  private static String formatRange(StalledRange range) {
+    return range.getTopicName() + "/" + range.getRangeIndex();
+  }
+}

@@ -1,0 +1,114 @@
+package io.seglog.cli.command;
+
+import io.seglog.protocol.Segments;
+import io.seglog.protocol.message.ShardGeneration;
+import io.seglog.protocol.message.ShardRecoveryReport;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells an operator what the recovery of a shard has kept, and what may be lost. */
+final class ShardRecoveryReports {
+  record Report(
+      int id,
+      int generation,
+      String source,
+      boolean sourceMayLag,
+      List<Integer> missingBrokers,
+      int topics,
+      int unnamedTopics,
+      List<String> unnamedTopicNames,
+      int addedRanges,
+      long addedSegments,
+      long missingSegments,
+      int rangesWithGap,
+      List<String> uncleanlySealedRanges,
+      List<String> blockedRanges,
+      List<String> possibleLosses) {}
+
+  private ShardRecoveryReports() {}
+
+  static Report createReport(
+      int shardId,
+      ShardGeneration generation,
+      List<String> sealedRanges,
+      List<String> blockedRanges) {
+    ShardRecoveryReport report = generation.getReport();
+    return new Report(
+        shardId,
+        generation.getNumber(),
+        report.getSource(),
+        report.getSourceMayLag(),
+        report.getMissingBrokerIdsList(),
+        report.getTopicCount(),
+        report.getUnnamedTopicCount(),
+        report.getUnnamedTopicNamesList(),
+        report.getAddedRangeCount(),
+        report.getAddedSegmentCount(),
+        report.getMissingSegmentCount(),
+        report.getGapRangeCount(),
+        sealedRanges,
+        blockedRanges,
+        listPossibleLosses(report, sealedRanges));
+  }
+
+  static String formatReport(Report report) {
+    var lines = new ArrayList<String>();
+    lines.add(
+        "Shard %d serves %d topics in generation %d, recovered from %s."
+            .formatted(report.id(), report.topics(), report.generation(), report.source()));
+    lines.add(
+        "The data replicas added %d topics, %d ranges and %d segments."
+            .formatted(report.unnamedTopics(), report.addedRanges(), report.addedSegments()));
+    lines.add("What may be lost:");
+    report.possibleLosses().forEach(loss -> lines.add("  - " + loss));
+    if (!report.blockedRanges().isEmpty()) {
+      lines.add(
+          "Ranges wait for replicas on brokers that are down, among them %s. See: seglog cluster status"
+              .formatted(String.join(", ", report.blockedRanges())));
+    }
+    lines.add(
+        "Retention and compaction of these topics are suspended. Check their configs, then run:"
+            + " seglog shard resume-cleanup "
+            + report.id());
+    return String.join("\n", lines);
+  }
+
+  private static List<String> listPossibleLosses(
+      ShardRecoveryReport report, List<String> sealedRanges) {
+    var losses = new ArrayList<String>();
+    losses.add(
+        "Offset commits, config changes, trims, deletions, and topics or ranges without records"
+            + " that are later than the source. "
+            + (report.getSourceMayLag()
+                ? "The source is or may be behind."
+                : "No replica shows that there were any."));
+    if (report.getUnnamedTopicCount() > 0) {
+      losses.add(
+          "The names and configs of %d topics, now called %s"
+              .formatted(
+                  report.getUnnamedTopicCount(),
+                  String.join(", ", report.getUnnamedTopicNamesList())));
+    }
+    if (report.getMissingBrokerIdsCount() > 1) {
+      losses.add(
+          "Records that only the disks of brokers %s hold. If these return, no such record is deleted."
+              .formatted(report.getMissingBrokerIdsList()));
+    }
+    if (report.getMissingSegmentCount() > 0) {
+      losses.add(
+          report.getMissingSegmentCount()
+              + " sealed segments, of which no running broker has a complete replica.");
+    }
+    if (report.getGapRangeCount() > 0) {
+      losses.add(
+          "The newest records of %d ranges. These skip %d offsets, so that none is reused."
+              .formatted(report.getGapRangeCount(), Segments.MAX_RECORD_COUNT));
+    }
+    if (!sealedRanges.isEmpty()) {
+      losses.add(
+          "Records on lost disks in the ranges that were sealed uncleanly: "
+              + String.join(", ", sealedRanges));
+    }
+    return losses;
+  }
+}

@@ -1,0 +1,228 @@
+package io.seglog.metadata.recovery;
+
+import io.seglog.metadata.recovery.ShardInventory.Copy;
+import io.seglog.metadata.state.Range;
+import io.seglog.metadata.state.RecoveredState;
+import io.seglog.metadata.state.RecoveredState.Chain;
+import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.CompactionState;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.StoredReplica;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Compares one range of the source with its data replicas, and selects the segments to keep. */
+final class RangeEvidence {
+  private final Chain source;
+  private final int sourceEpoch;
+  private final CompactionState compaction;
+  private final ReplicaLists lists;
+  private final long nowMillis;
+  private final NavigableMap<Integer, List<Copy>> copiesByEpoch = new TreeMap<>();
+  private final Map<Integer, SegmentInfo> knownByEpoch = new HashMap<>();
+
+  RangeEvidence(Range range, List<Copy> copies, ReplicaLists lists, long nowMillis) {
+    this.lists = lists;
+    this.nowMillis = nowMillis;
+    source = RecoveredState.describeChain(range);
+    sourceEpoch = range.getEpoch();
+    compaction = range.getCompaction();
+    source.sealed().forEach(segment -> knownByEpoch.put(segment.getEpoch(), segment));
+    for (Copy copy : copies) {
+      if (!isObsolete(copy.replica())) {
+        copiesByEpoch.computeIfAbsent(copy.replica().getEpoch(), _ -> new ArrayList<>()).add(copy);
+      }
+    }
+  }
+
+  Chain getSource() {
+    return source;
+  }
+
+  int getSourceEpoch() {
+    return sourceEpoch;
+  }
+
+  boolean isKnown(SegmentInfo segment) {
+    return knownByEpoch.containsKey(segment.getEpoch()) || isSourceActive(segment.getEpoch());
+  }
+
+  List<Copy> listCopies(int epoch) {
+    return copiesByEpoch.getOrDefault(epoch, List.of());
+  }
+
+  Stream<Copy> streamCopies() {
+    return copiesByEpoch.values().stream().flatMap(List::stream);
+  }
+
+  /** Returns whether the replicas prove a committed change that the source lacks. */
+  boolean showsLaterChange() {
+    return showsLaterSegment() || source.sealed().stream().anyMatch(this::isDeleted);
+  }
+
+  /** Returns whether all copies of {@code segment} are gone, and at least one by a deletion. */
+  boolean isDeleted(SegmentInfo segment) {
+    return listCopies(segment.getEpoch()).isEmpty()
+        && lists.wasDeletedSomewhere(segment, List.of());
+  }
+
+  /**
+   * Returns the source's active segment if nothing shows its end. Its replicas then recover it as
+   * usual. With {@code sourceLags}, one that two of them lack may have been sealed and deleted.
+   */
+  Optional<SegmentInfo> findActiveSegment(boolean sourceLags) {
+    return source
+        .active()
+        .filter(segment -> !showsEndOf(segment))
+        .filter(segment ->
+            !sourceLags
+                || !listCopies(segment.getEpoch()).isEmpty()
+                || segment.getReplicasList().stream().filter(lists.inventory()::isExamined).count()
+                    < 2);
+  }
+
+  /** Returns the highest offset at which any segment is known to have begun. */
+  long findMaxBaseOffset() {
+    return streamCopies()
+        .mapToLong(copy -> copy.replica().getBaseOffset())
+        .reduce(source.endOffset(), Math::max);
+  }
+
+  /**
+   * Returns sealed segments in offset order that do not overlap, with uncorrected replicas. The
+   * newest outputs of compaction take precedence, since their inputs are deleted or outdated.
+   */
+  List<SegmentInfo> selectSegments(boolean includesSourceActive) {
+    var segmentsByBase = new TreeMap<Long, SegmentInfo>();
+    listNewOutputs().forEach(output -> addUnlessOverlapping(segmentsByBase, output));
+    var segments = new ArrayList<>(source.sealed());
+    segments.replaceAll(segment -> segment.getEpoch() < 0 ? segment : applySealMark(segment));
+    copiesByEpoch.tailMap(0, true).keySet().stream()
+        .filter(epoch -> !knownByEpoch.containsKey(epoch))
+        .filter(epoch -> includesSourceActive || !isSourceActive(epoch))
+        .forEach(epoch -> segments.add(describeCopies(epoch)));
+    // A successor's base offset is the applied end, which an uncommitted suffix may exceed.
+    long nextBaseOffset = Long.MAX_VALUE;
+    for (SegmentInfo segment : segments.reversed()) {
+      long endOffset = Math.min(segment.getEndOffset(), nextBaseOffset);
+      nextBaseOffset = Math.min(nextBaseOffset, segment.getBaseOffset());
+      if (endOffset > segment.getBaseOffset()
+          || Objects.equals(segment, knownByEpoch.get(segment.getEpoch()))) {
+        addUnlessOverlapping(segmentsByBase, segment.toBuilder().setEndOffset(endOffset).build());
+      }
+    }
+    return List.copyOf(segmentsByBase.values());
+  }
+
+  private boolean showsLaterSegment() {
+    return source.active().filter(this::showsEndOf).isPresent()
+        || copiesByEpoch.keySet().stream()
+            .anyMatch(epoch ->
+                !knownByEpoch.containsKey(epoch)
+                    && !isSourceActive(epoch)
+                    && epoch != compaction.getOutputEpoch());
+  }
+
+  private boolean showsEndOf(SegmentInfo active) {
+    List<Copy> copies = listCopies(active.getEpoch());
+    ReplicaSet listed = ReplicaSet.fromSegment(active);
+    // An uncommitted entry of the source can name other replicas than the committed one did.
+    boolean hasOtherReplicas =
+        !copies.isEmpty()
+            && copies.stream()
+                .allMatch(copy -> listed.findIndex(copy.storage().getStorageId()) < 0);
+    return hasOtherReplicas
+        || copiesByEpoch.higherKey(active.getEpoch()) != null
+        || streamCopies()
+            .anyMatch(copy ->
+                copy.replica().getEpoch() == active.getEpoch()
+                    ? copy.replica().hasSealedEndOffset()
+                    : copy.replica().getEpoch() < 0
+                        && copy.replica().getEndOffset() > active.getBaseOffset());
+  }
+
+  private boolean isSourceActive(int epoch) {
+    return epoch == sourceEpoch && source.active().isPresent();
+  }
+
+  /** Returns whether the source knows that the replica's segment is deleted or was abandoned. */
+  private boolean isObsolete(StoredReplica replica) {
+    int epoch = replica.getEpoch();
+    if (knownByEpoch.containsKey(epoch) || isSourceActive(epoch)) {
+      return false;
+    }
+    if (epoch < 0) {
+      return epoch > compaction.getOutputEpoch()
+          || (epoch == compaction.getOutputEpoch() && !compaction.hasCompactor());
+    }
+    return epoch <= sourceEpoch && replica.getSealedEndOffset() <= source.endOffset();
+  }
+
+  /** Returns the outputs that were written to their end, newest first. */
+  private List<SegmentInfo> listNewOutputs() {
+    return copiesByEpoch.headMap(0).entrySet().stream()
+        .filter(entry -> !knownByEpoch.containsKey(entry.getKey()))
+        .filter(
+            entry -> entry.getValue().stream().map(Copy::replica).anyMatch(RangeEvidence::isWhole))
+        .map(entry -> describeCopies(entry.getKey()))
+        .toList();
+  }
+
+  private static boolean isWhole(StoredReplica replica) {
+    return replica.hasSealedEndOffset()
+        && replica.getEndOffset() >= replica.getSealedEndOffset()
+        && !replica.getDamaged();
+  }
+
+  /** Takes the end from a replica that knows the applied seal, or else from the longest. */
+  private SegmentInfo describeCopies(int epoch) {
+    StoredReplica longest =
+        listCopies(epoch).stream()
+            .map(Copy::replica)
+            .max(Comparator.comparingLong(StoredReplica::getEndOffset))
+            .orElseThrow();
+    var segment =
+        SegmentInfo.newBuilder()
+            .setEpoch(epoch)
+            .setBaseOffset(longest.getBaseOffset())
+            .setEndOffset(longest.getEndOffset())
+            .setSizeBytes(longest.getSizeBytes())
+            .setMaxTimestamp(longest.getMaxTimestamp())
+            .setOpenedAtMillis(nowMillis)
+            .setSealedAtMillis(nowMillis);
+    if (isSourceActive(epoch)) {
+      for (BrokerIdentity replica : source.active().orElseThrow().getReplicasList()) {
+        segment.addReplicas(replica.toBuilder().clearIncarnation());
+      }
+    }
+    return applySealMark(segment.build());
+  }
+
+  private SegmentInfo applySealMark(SegmentInfo segment) {
+    return listCopies(segment.getEpoch()).stream()
+        .map(Copy::replica)
+        .filter(StoredReplica::hasSealedEndOffset)
+        .findFirst()
+        .map(replica -> segment.toBuilder().setEndOffset(replica.getSealedEndOffset()).build())
+        .orElse(segment);
+  }
+
+  private static void addUnlessOverlapping(
+      NavigableMap<Long, SegmentInfo> segmentsByBase, SegmentInfo segment) {
+    var previous =
+        segmentsByBase.lowerEntry(Math.max(segment.getEndOffset(), segment.getBaseOffset() + 1));
+    if (segment.getEndOffset() >= segment.getBaseOffset()
+        && (previous == null || previous.getValue().getEndOffset() <= segment.getBaseOffset())) {
+      segmentsByBase.put(segment.getBaseOffset(), segment);
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.seglog.metadata.recovery;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ShardInventoryPage;
+import io.seglog.protocol.message.StoredReplica;
+import io.seglog.protocol.message.StoredReplicaList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The replicas of one shard's topics that the examined data directories hold. */
+public final class ShardInventory {
+  /** One replica and its data directory, without an incarnation. */
+  record Copy(BrokerIdentity storage, StoredReplica replica) {}
+
+  private record Entry(BrokerIdentity storage, ByteString replicas) {}
+
+  private final NavigableMap<RangeId, List<Entry>> entriesByRange = new TreeMap<>();
+  private final Map<Long, BrokerIdentity> examinedById = new LinkedHashMap<>();
+
+  /** Records that {@code broker} holds {@code entries}, which may be one of several pages. */
+  public void addEntries(BrokerIdentity broker, List<ShardInventoryPage.Entry> entries) {
+    BrokerIdentity storage =
+        examinedById.computeIfAbsent(
+            broker.getStorageId(), _ -> broker.toBuilder().clearIncarnation().build());
+    for (ShardInventoryPage.Entry entry : entries) {
+      entriesByRange
+          .computeIfAbsent(RangeId.fromKey(entry.getRange()), _ -> new ArrayList<>(3))
+          .add(new Entry(storage, entry.getReplicas()));
+    }
+  }
+
+  boolean isExamined(BrokerIdentity storage) {
+    return examinedById.containsKey(storage.getStorageId());
+  }
+
+  BrokerIdentity getFirstStorage() {
+    return examinedById.values().iterator().next();
+  }
+
+  /** Returns the ranges with a replica, in order. */
+  Set<RangeId> getRangeIds() {
+    return entriesByRange.keySet();
+  }
+
+  List<Copy> listCopies(RangeId rangeId) {
+    var copies = new ArrayList<Copy>();
+    for (Entry entry : entriesByRange.getOrDefault(rangeId, List.of())) {
+      try {
+        StoredReplicaList.parseFrom(entry.replicas())
+            .getReplicasList()
+            .forEach(replica -> copies.add(new Copy(entry.storage(), replica)));
+      } catch (InvalidProtocolBufferException e) {
+        throw new MalformedDataException("the inventory of rangeId=" + rangeId + " is invalid", e);
+      }
+    }
+    return copies;
+  }
+}

@@ -1,0 +1,268 @@
+package io.seglog.metadata.recovery;
+
+import com.google.protobuf.ByteString;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.recovery.ShardInventory.Copy;
+import io.seglog.metadata.state.Range;
+import io.seglog.metadata.state.RecoveredState;
+import io.seglog.metadata.state.RecoveredState.Chain;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Segments;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.ShardGeneration;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardRecoveryReport;
+import io.seglog.protocol.message.shard.RangeRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Computes the first state of a generation. The constructor rebuilds every chain, the caller then
+ * runs the {@link ProducerReplay}s, and {@link #encodeSnapshot} ends the work. Both block.
+ */
+public final class ShardRebuilder {
+  /** Exceeds the epochs that one range can have used without leaving a replica behind. */
+  public static final int EPOCH_MARGIN = 1_000_000;
+
+  /** Two directories suffice to acknowledge a record. */
+  private static final int MIN_COPY_COUNT = 2;
+
+  private static final int MAX_REPORTED_NAME_COUNT = 100;
+
+  /**
+   * The inputs beside the source and the inventory.
+   *
+   * @param shard the shard's id and interval, and the number of the new generation
+   * @param absentMembers the data directories of members that were not examined
+   */
+  public record Inputs(ShardInfo shard, List<BrokerIdentity> absentMembers, long nowMillis) {}
+
+  private final ShardState state;
+  private final ShardInventory inventory;
+  private final Inputs inputs;
+  private final ReplicaLists lists;
+  private final RecoveredState recovered;
+  private final ShardGeneration.Builder generation = ShardGeneration.newBuilder();
+  private final ShardRecoveryReport.Builder report = generation.getReportBuilder();
+  private final Set<Long> unexaminedIds = new TreeSet<>();
+  private final Map<TopicId, Integer> foundRangeCounts = new TreeMap<>();
+  private final Map<Topic, List<RangeRecord.Builder>> rangesByTopic = new LinkedHashMap<>();
+  private final List<ProducerReplay> replays = new ArrayList<>();
+
+  public ShardRebuilder(RecoverySource source, ShardInventory inventory, Inputs inputs) {
+    this.inventory = inventory;
+    this.inputs = inputs;
+    state = source.stateLoader().get();
+    lists = new ReplicaLists(inventory, listMissingStorages());
+    lists.missingStorages().forEach(storage -> unexaminedIds.add(storage.getStorageId()));
+    unexaminedIds.addAll(state.getGeneration().getUnexaminedStorageIdsList());
+    generation.setNumber(inputs.shard().getGeneration()).setFirstEpoch(computeFirstEpoch());
+    recovered = new RecoveredState(state, generation.build());
+    inventory
+        .getRangeIds()
+        .forEach(rangeId -> foundRangeCounts.put(rangeId.getTopicId(), rangeId.index() + 1));
+    foundRangeCounts.keySet().forEach(this::addTopicIfUnknown);
+    List<Topic> topics = List.copyOf(state.getTopics().listTopics());
+    boolean sourceLags = topics.stream().anyMatch(this::showsLaterChange);
+    boolean mayLag = sourceLags || source.mayLag();
+    var findings =
+        new ChainBuilder.Findings(
+            sourceLags, mayLag && lists.missingStorages().size() >= MIN_COPY_COUNT);
+    generation.setLeavesGaps(findings.mayHideSegments() || state.hasPendingGaps());
+    topics.forEach(topic -> rebuildTopic(topic, findings));
+    report
+        .setSource(source.description())
+        .setSourceMayLag(mayLag)
+        .setTopicCount(topics.size())
+        .addAllMissingBrokerIds(
+            lists.missingStorages().stream()
+                .map(BrokerIdentity::getBrokerId)
+                .distinct()
+                .sorted()
+                .toList());
+  }
+
+  public int getFirstEpoch() {
+    return generation.getFirstEpoch();
+  }
+
+  public List<ProducerReplay> listProducerReplays() {
+    return replays;
+  }
+
+  public List<ByteString> encodeSnapshot() {
+    rangesByTopic.forEach(recovered::replaceRanges);
+    return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
+  }
+
+  /** Omits a directory that no segment names any more, such as that of a replaced disk. */
+  private List<BrokerIdentity> listMissingStorages() {
+    var storages = new LinkedHashSet<BrokerIdentity>();
+    Consumer<BrokerIdentity> addStorage =
+        replica -> {
+          if (!inventory.isExamined(replica)) {
+            storages.add(replica.toBuilder().clearIncarnation().build());
+          }
+        };
+    inputs.absentMembers().forEach(addStorage);
+    for (Topic topic : state.getTopics().listTopics()) {
+      for (int index = 0; index < topic.getRangeCount(); index++) {
+        Chain chain = RecoveredState.describeChain(topic.getRange(index));
+        Stream.concat(chain.sealed().stream(), chain.active().stream())
+            .forEach(segment -> segment.getReplicasList().forEach(addStorage));
+      }
+    }
+    return List.copyOf(storages);
+  }
+
+  /** Each skipped generation may have used a margin of its own. */
+  private int computeFirstEpoch() {
+    int maxEpoch =
+        inventory.getRangeIds().stream()
+            .flatMap(rangeId -> inventory.listCopies(rangeId).stream())
+            .mapToInt(copy -> Math.abs(copy.replica().getEpoch()))
+            .reduce(RecoveredState.findMaxEpoch(state), Math::max);
+    int generationCount = inputs.shard().getGeneration() - state.getGeneration().getNumber();
+    return Math.addExact(maxEpoch, Math.multiplyExact(generationCount, EPOCH_MARGIN));
+  }
+
+  private void addTopicIfUnknown(TopicId topicId) {
+    var create = CreateTopic.newBuilder().setTopicId(topicId.toKey());
+    // The source also remembers the topics that were deleted recently.
+    if (state.isChangeDecided(Operation.newBuilder().setCreateTopic(create).build())) {
+      return;
+    }
+    // A lookup by name must reach this shard, so the name's hash has to lie in its interval.
+    String name =
+        Stream.iterate(0, number -> number + 1)
+            .map(number -> "recovered-" + topicId + (number == 0 ? "" : "-" + number))
+            .filter(candidate ->
+                Operations.isOwnedBy(Operations.createLookup(candidate), inputs.shard())
+                    && state.getTopics().findTopic(candidate) == null)
+            .findFirst()
+            .orElseThrow();
+    recovered.addTopic(name, topicId);
+    report.setUnnamedTopicCount(report.getUnnamedTopicCount() + 1);
+    if (report.getUnnamedTopicNamesCount() < MAX_REPORTED_NAME_COUNT) {
+      report.addUnnamedTopicNames(name);
+    }
+  }
+
+  private int countRanges(Topic topic) {
+    return Math.max(topic.getRangeCount(), foundRangeCounts.getOrDefault(topic.getId(), 0));
+  }
+
+  private boolean showsLaterChange(Topic topic) {
+    return countRanges(topic) > topic.getRangeCount()
+        || IntStream.range(0, topic.getRangeCount())
+            .anyMatch(index -> collectEvidence(topic, index).showsLaterChange());
+  }
+
+  private Range getRange(Topic topic, int index) {
+    return index < topic.getRangeCount()
+        ? topic.getRange(index)
+        : RecoveredState.createRange(topic, selectLeaderId(topic.getId().getRangeId(index)));
+  }
+
+  private int selectLeaderId(RangeId rangeId) {
+    return inventory.listCopies(rangeId).stream()
+        .max(Comparator.comparingInt(copy -> copy.replica().getEpoch()))
+        .map(Copy::storage)
+        .orElse(inventory.getFirstStorage())
+        .getBrokerId();
+  }
+
+  private RangeEvidence collectEvidence(Topic topic, int index) {
+    return new RangeEvidence(
+        getRange(topic, index),
+        inventory.listCopies(topic.getId().getRangeId(index)),
+        lists,
+        inputs.nowMillis());
+  }
+
+  private void rebuildTopic(Topic topic, ChainBuilder.Findings findings) {
+    var ranges = new ArrayList<RangeRecord.Builder>();
+    for (int index = 0; index < countRanges(topic); index++) {
+      RangeEvidence evidence = collectEvidence(topic, index);
+      var builder = new ChainBuilder(evidence, lists, findings, inputs.nowMillis());
+      Chain chain = builder.buildChain(topic.getFirstEpoch());
+      ranges.add(recovered.encodeRange(getRange(topic, index), chain));
+      planProducerReplay(topic.getId().getRangeId(index), ranges.getLast(), evidence, chain);
+      protectUnlistedRecords(evidence, chain);
+      countSegments(evidence, chain);
+      report.setGapRangeCount(report.getGapRangeCount() + (builder.hasNewGap() ? 1 : 0));
+    }
+    if (topic.getRangeCount() > 0) {
+      report.setAddedRangeCount(
+          report.getAddedRangeCount() + ranges.size() - topic.getRangeCount());
+    }
+    rangesByTopic.put(topic, ranges);
+  }
+
+  /** State from before unreadable or compacted batches would refuse their producers' next ones. */
+  private void planProducerReplay(
+      RangeId rangeId, RangeRecord.Builder record, RangeEvidence evidence, Chain chain) {
+    long nextOffset = evidence.getSource().endOffset();
+    var segments = new ArrayList<ProducerReplay.Scan>();
+    for (SegmentInfo segment : chain.sealed()) {
+      if (segment.getEndOffset() > Math.max(nextOffset, segment.getBaseOffset())) {
+        boolean hasProducers = segment.getEpoch() >= 0 && lists.isReadable(segment);
+        if (!hasProducers
+            || (segment.getBaseOffset() - nextOffset) % Segments.MAX_RECORD_COUNT != 0) {
+          record.clearProducerState();
+          segments.clear();
+        }
+        if (hasProducers) {
+          segments.add(
+              new ProducerReplay.Scan(
+                  segment, lists.findHolder(segment).orElseThrow().getBrokerId()));
+        }
+        nextOffset = segment.getEndOffset();
+      }
+    }
+    if (!segments.isEmpty()) {
+      replays.add(new ProducerReplay(rangeId, record, segments));
+    }
+  }
+
+  /** Keeps a replica that fits no chain, if it has offsets that no readable segment covers. */
+  private void protectUnlistedRecords(RangeEvidence evidence, Chain chain) {
+    List<SegmentInfo> unreadable =
+        chain.sealed().stream().filter(segment -> !lists.isReadable(segment)).toList();
+    evidence
+        .streamCopies()
+        .filter(copy ->
+            unreadable.stream()
+                .anyMatch(segment ->
+                    segment.getEpoch() != copy.replica().getEpoch()
+                        && segment.getBaseOffset() < copy.replica().getEndOffset()
+                        && copy.replica().getBaseOffset() < segment.getEndOffset()))
+        .forEach(copy -> unexaminedIds.add(copy.storage().getStorageId()));
+  }
+
+  private void countSegments(RangeEvidence evidence, Chain chain) {
+    for (SegmentInfo segment : chain.sealed()) {
+      if (segment.getEndOffset() > segment.getBaseOffset() && !lists.isReadable(segment)) {
+        report.setMissingSegmentCount(report.getMissingSegmentCount() + 1);
+      } else if (!evidence.isKnown(segment) && lists.isReadable(segment)) {
+        report.setAddedSegmentCount(report.getAddedSegmentCount() + 1);
+      }
+    }
+  }
+}

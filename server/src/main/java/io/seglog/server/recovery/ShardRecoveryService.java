@@ -1,0 +1,200 @@
+package io.seglog.server.recovery;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.metadata.hosting.GenerationInstaller;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GetShardHealth;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RecoverShardRequest;
+import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ResumeCleanup;
+import io.seglog.protocol.message.ShardHealth;
+import io.seglog.protocol.message.SurveyShardRequest;
+import io.seglog.runtime.loop.FanOut;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcCall;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.server.Broker;
+import io.seglog.server.ControlLoop;
+import io.seglog.server.recovery.ShardSurvey.Respondent;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Answers an operator's requests to recover a shard. Each request advances the work by a step. */
+public final class ShardRecoveryService {
+  /** Outlasts an election. */
+  private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private final ControlLoop control;
+  private final MembershipService membership;
+
+  private ShardRecoveryService(ControlLoop control) {
+    this.control = control;
+    membership = control.membership();
+  }
+
+  public static void startServices(Broker broker) {
+    ControlLoop control = broker.controlLoop();
+    RpcNode rpc = control.rpc();
+    var service = new ShardRecoveryService(control);
+    var recoveries = new SurvivorRecoveries(broker);
+    GenerationInstaller installer = control.shardHost().getInstaller();
+    rpc.registerMethod(OperatorMethods.RECOVER_SHARD, service::recoverShard);
+    rpc.registerMethod(OperatorMethods.RESUME_SHARD_CLEANUP, service::resumeCleanup);
+    rpc.registerMethod(
+        SurvivorRecoveries.RUN_SHARD_RECOVERY,
+        call ->
+            call.runIfAwaited(
+                () -> call.sendResponse(recoveries.startRecovery(call.getRequest().getShardId()))));
+    rpc.registerMethod(
+        ShardSurvey.SURVEY_SHARD,
+        call ->
+            call.sendResponse(
+                installer
+                    .surveyShard(call.getRequest())
+                    .setRecoveryStep(recoveries.getStep(call.getRequest().getShardId()))
+                    .build()));
+    rpc.registerMethod(
+        GenerationFounder.INSTALL_GENERATION,
+        call -> installer.installChunk(call.getRequest(), call::sendResult));
+  }
+
+  private void resumeCleanup(RpcCall<ResumeCleanup, Empty> call) {
+    Result<Empty> check = checkShardId(call.getRequest().getShardId());
+    if (check.isFailure()) {
+      call.sendResult(check);
+      return;
+    }
+    control
+        .router()
+        .submitOperation(
+            Operation.newBuilder().setResumeCleanup(call.getRequest()).build(),
+            QUORUM_TIMEOUT_NANOS,
+            result -> call.sendResult(result.flatMap(_ -> Result.DONE)));
+  }
+
+  private Result<Empty> checkShardId(int shardId) {
+    int shardCount = membership.getShardMap().listShards().size();
+    if (shardCount == 0 || !membership.isReady() || !membership.isAdmitted()) {
+      return Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE);
+    }
+    return membership.getShardMap().findShard(shardId) != null
+        ? Result.DONE
+        : Result.ofFailure(
+            ErrorCode.INVALID_REQUEST,
+            "shard_id=%d is not one of the cluster's %d shards".formatted(shardId, shardCount));
+  }
+
+  private void recoverShard(RpcCall<RecoverShardRequest, RecoverShardResponse> call) {
+    int shardId = call.getRequest().getShardId();
+    Result<Empty> check =
+        call.getRequest().getAcceptsDataLoss()
+            ? checkShardId(shardId)
+            : Result.ofFailure(
+                ErrorCode.INVALID_REQUEST, "a recovery needs accepts_data_loss=true");
+    if (check.isFailure()) {
+      call.sendFailure(check.getFailure());
+      return;
+    }
+    control
+        .router()
+        .submitOperation(
+            Operation.newBuilder()
+                .setGetShardHealth(GetShardHealth.newBuilder().setShardId(shardId))
+                .build(),
+            QUORUM_TIMEOUT_NANOS,
+            result -> {
+              if (result.isSuccess()) {
+                call.sendResult(
+                    describeRunningShard(call.getRequest(), result.getValue().getShardHealth()));
+              } else {
+                ShardSurvey.surveyMembers(
+                    control.rpc(),
+                    membership,
+                    SurveyShardRequest.newBuilder().setShardId(shardId).build(),
+                    Result.forwardFailure(
+                        call::sendResult, survey -> advanceRecovery(call, survey)));
+              }
+            });
+  }
+
+  private static Result<RecoverShardResponse> describeRunningShard(
+      RecoverShardRequest request, ShardHealth health) {
+    int generation = health.getGeneration().getNumber();
+    if (generation <= request.getKnownGeneration()) {
+      return Result.ofFailure(
+          ErrorCode.INVALID_REQUEST,
+          "shard %d has a quorum%s, so it needs no recovery"
+              .formatted(
+                  request.getShardId(),
+                  generation == 0 ? "" : " in the recovered generation " + generation));
+    }
+    return Result.ofValue(
+        RecoverShardResponse.newBuilder()
+            .setGeneration(health.getGeneration())
+            .addAllStalledRanges(health.getStalledRangesList())
+            .addAllLostSegmentRanges(health.getLostSegmentRangesList())
+            .build());
+  }
+
+  private void advanceRecovery(
+      RpcCall<RecoverShardRequest, RecoverShardResponse> call, ShardSurvey survey) {
+    Optional<Respondent> coordinator =
+        survey.findRespondent(summary -> !summary.getRecoveryStep().isEmpty());
+    Optional<Respondent> survivor = survey.findNewestSurvivor();
+    Result<Empty> check = survey.checkNoLeaderIsExpected();
+    if (coordinator.isPresent()) {
+      call.sendResponse(describeWork(coordinator.get().summary().getRecoveryStep()));
+    } else if (check.isFailure()) {
+      call.sendFailure(check.getFailure());
+    } else if (survivor.isEmpty()) {
+      call.sendFailure(
+          ErrorCode.INVALID_REQUEST,
+          "no running broker has a log of shard %d; start one of its voters, if necessary on a backup of its data directory"
+              .formatted(survey.shardId()));
+    } else if (survey.listVoterCandidates().size() > 1) {
+      call.runIfAwaited(() ->
+          control
+              .rpc()
+              .call(
+                  Endpoint.ofControlLoop(survivor.get().member().info()),
+                  SurvivorRecoveries.RUN_SHARD_RECOVERY,
+                  call.getRequest(),
+                  ShardSurvey.TIMEOUT_NANOS,
+                  call::sendResult));
+    } else if (survey.replacedMembers().isEmpty()) {
+      call.sendFailure(
+          ErrorCode.REPLICA_UNAVAILABLE,
+          "shard %d needs two voters, and only broker %d can be one; start or add a broker, which may have an empty data directory"
+              .formatted(survey.shardId(), survivor.get().getBrokerId()));
+    } else {
+      call.runIfAwaited(() -> admitReplacements(survey.replacedMembers(), call::sendResult));
+    }
+  }
+
+  /** A broker with an empty directory joins only once its previous one is excluded. */
+  private void admitReplacements(
+      List<Member> replacedMembers, Consumer<Result<RecoverShardResponse>> callback) {
+    FanOut.<Member, Empty>collectResults(
+        replacedMembers,
+        (member, done) -> membership.declareLost(member.identity(), done),
+        result ->
+            callback.accept(
+                result.map(_ ->
+                    describeWork(
+                        "declared the previous disks of brokers %s lost, so that they can be voters"
+                            .formatted(
+                                replacedMembers.stream().map(Member::getBrokerId).toList())))));
+  }
+
+  private static RecoverShardResponse describeWork(String description) {
+    return RecoverShardResponse.newBuilder().setRemainingWork(description).build();
+  }
+}
