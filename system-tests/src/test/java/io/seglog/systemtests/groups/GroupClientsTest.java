@@ -234,6 +234,15 @@ class GroupClientsTest {
   }
 
   @Test
+  void resetsOnlyUncommittedRanges() {
+    String command = "group reset NAME --topic NAME --only-uncommitted ";
+    runCommand(command + "--to-latest --dry-run").requireSuccess();
+    runCommand(command + "--to-offset 3").requireSuccess();
+    assertThat(runCommand(command + "--to-earliest --json").requireSuccess()).containsPattern("\"newOffset\" ?: ?3");
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess()).isEqualTo("d\n");
+  }
+
+  @Test
   void resetsAndDeletesOffsets() {
     runCommand("group reset NAME --topic NAME --to-offset 5").requireFailure(2, "[0, 4]");
     runCommand("group reset NAME --topic NAME --to-offset 3").requireSuccess();
