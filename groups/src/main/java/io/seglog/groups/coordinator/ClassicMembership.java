@@ -219,7 +219,6 @@ public final class ClassicMembership {
       if (request.getToleratesUnavailableRanges()) {
         // No broker forwards the heartbeats of these libraries.
         state.joinBrokerId = group.getLocalBrokerId();
-        state.toleratesUnavailableRanges = true;
       }
       if (group.getStateMachine().isClassicLeader(member.getMemberId())) {
         reportOutdatedRangeCount(request, response);
@@ -227,6 +226,7 @@ public final class ClassicMembership {
           response.setHasOmittedTopic(true);
         }
       }
+      state.mayRejoin = !response.build().equals(ClassicHeartbeatResponse.getDefaultInstance());
     }
     return response.setNeedsMetadataRefresh(takeMetadataRefresh(member.getMemberId())).build();
   }
@@ -367,14 +367,18 @@ public final class ClassicMembership {
     return topics;
   }
 
-  private boolean defersWithholding(GroupMembers.MemberState member, Set<String> withheldTopics) {
+  private boolean defersWithholding(
+      GroupMembers.MemberState member,
+      Set<String> withheldTopics,
+      boolean toleratesUnavailableRanges) {
     return withheldTopics.containsAll(member.withheldTopics)
         && group
             .getTopics()
             .defersWithholding(
                 withheldTopics.stream()
                     .filter(name -> !member.withheldTopics.contains(name))
-                    .toList());
+                    .toList(),
+                toleratesUnavailableRanges);
   }
 
   private void checkAssignment(
@@ -391,7 +395,7 @@ public final class ClassicMembership {
               : Errors.REBALANCE_IN_PROGRESS;
       response.setKafkaErrorCode(error.code());
     } else if ((!withheldTopics.equals(member.withheldTopics)
-            && !(toleratesUnavailableRanges && defersWithholding(member, withheldTopics)))
+            && !defersWithholding(member, withheldTopics, toleratesUnavailableRanges))
         || absentRangeFilter.hasRemovedExistingRange(member)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!group
@@ -516,6 +520,7 @@ public final class ClassicMembership {
                               ConsumerProtocol.PROTOCOL_TYPE, response.assignment()));
                 }
                 member.hasClassicAssignment = true;
+                member.mayRejoin = false;
                 callback.accept(response);
               }
             });

@@ -104,10 +104,8 @@ final class GroupMembers {
     /** Whether the member is a native client that starts at {@code LATEST}. */
     boolean startsAtLatest;
 
-    /**
-     * Whether the classic member reads its other ranges while it owns one of an unavailable shard.
-     */
-    boolean toleratesUnavailableRanges;
+    /** Whether the classic member's last heartbeat since its assignment may make it join again. */
+    boolean mayRejoin;
 
     /** Whether a topic has grown since a classic follower was made to refresh its metadata. */
     boolean needsMetadataRefresh;
@@ -310,7 +308,6 @@ final class GroupMembers {
             .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
             .setIsFenced(member.isFenced)
             .setStartsAtLatest(member.startsAtLatest)
-            .setToleratesUnavailableRanges(member.toleratesUnavailableRanges)
             .setNeedsMetadataRefresh(member.needsMetadataRefresh);
     if (member.assignmentHistory != null) {
       snapshot.setHistory(member.assignmentHistory.takeSnapshot());
@@ -339,7 +336,6 @@ final class GroupMembers {
     member.isFenced = snapshot.getIsFenced();
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
     member.startsAtLatest = snapshot.getStartsAtLatest();
-    member.toleratesUnavailableRanges = snapshot.getToleratesUnavailableRanges();
     member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
     if (snapshot.hasHistory()) {
       member.assignmentHistory = new AssignmentHistory(group.getStateMachine());

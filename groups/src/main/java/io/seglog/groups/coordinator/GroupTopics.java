@@ -180,23 +180,17 @@ final class GroupTopics {
   }
 
   /**
-   * Returns whether members should keep {@code names}, which are withheld from new assignments. A
-   * rebalance would discard the position in a range without a commit, and {@code
-   * auto.offset.reset=latest} would then skip the records that follow it.
+   * Returns whether a member should keep {@code names}, which are unassignable. A rebalance would
+   * discard its positions. Where none is stored, {@code auto.offset.reset=latest} would then skip
+   * records, and where only a start is stored, the member would read records again.
    */
-  boolean defersWithholding(Collection<String> names) {
+  boolean defersWithholding(Collection<String> names, boolean toleratesUnavailableRanges) {
     return names.stream().map(this::trackTopic).allMatch(TrackedTopic::isShardUnavailable)
         && topicsByName.values().stream()
-            .anyMatch(topic -> topic.hasUncommittableRange() || topic.hasUnknownPosition())
-        && !isRebalanceRequired();
-  }
-
-  /**
-   * Returns whether an avoidable rebalance could cost a Kafka member a position that is not stored.
-   */
-  boolean protectsUnknownPositions() {
-    return topicsByName.values().stream().anyMatch(TrackedTopic::hasUnknownPosition)
-        && !isRebalanceRequired();
+            .anyMatch(topic ->
+                topic.hasUnknownPosition()
+                    || (toleratesUnavailableRanges && topic.hasUncommittableRange()))
+        && topicsByName.values().stream().noneMatch(topic -> topic.getGate().isRebalanceRequired());
   }
 
   /** Tracks the topics of the cluster that match a member's pattern. */
@@ -424,10 +418,6 @@ final class GroupTopics {
 
   Stream<TopicSummary> streamKnownTopics() {
     return listStoredTopics().map(StoredTopic::getSummary).filter(TopicSummary::hasTopicId);
-  }
-
-  private boolean isRebalanceRequired() {
-    return topicsByName.values().stream().anyMatch(topic -> topic.getGate().isRebalanceRequired());
   }
 
   private Stream<OffsetWriter> streamWriters() {

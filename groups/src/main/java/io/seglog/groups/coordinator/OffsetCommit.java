@@ -304,11 +304,14 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         group.getMembers().getMember(request.getMember().getMemberId());
     boolean mayLosePosition =
         member.assignmentHistory == null
-            ? member.toleratesUnavailableRanges
+            ? !member.mayRejoin
                 && !member.needsUnmodifiedAssignment
                 && member.deletedTopics.isEmpty()
                 && !member.withheldTopics.contains(topic.getName())
-                && group.getTopics().protectsUnknownPositions()
+                && group
+                    .getTopics()
+                    .defersWithholding(
+                        List.of(topic.getName()), /* toleratesUnavailableRanges= */ false)
             : topic.getGate().getAction() == AssignmentGate.Action.PIN
                 && topic.hasUnknownPosition();
     return mayLosePosition && topic.isShardUnavailable() && group.getStateMachine().isStable();

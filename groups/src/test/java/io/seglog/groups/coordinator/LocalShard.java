@@ -119,6 +119,9 @@ final class LocalShard implements MetadataService {
             .setMaxRangeCount(Long.MAX_VALUE)
             .setMaxOffsetBytes(1 << 20)
             .addCommands(Command.newBuilder().setOperation(operation).addLeaderIds(1));
-    return state.applyBatch(batch.build(), new ShardListener() {}).getFirst().map(Reply::buildResult);
+    return state
+        .applyBatch(batch.build(), new ShardListener() {})
+        .getFirst()
+        .map(Reply::buildResult);
   }
 }

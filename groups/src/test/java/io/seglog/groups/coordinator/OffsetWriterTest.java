@@ -21,7 +21,8 @@ class OffsetWriterTest implements OffsetWriter.Owner {
   OffsetWriterTest() {
     shard.createTopic(1);
     writer =
-        new OffsetWriter(shard.environment, shard.openTopic().session(), new CommitOrder(null), this);
+        new OffsetWriter(
+            shard.environment, shard.openTopic().session(), new CommitOrder(null), this);
   }
 
   @ParameterizedTest

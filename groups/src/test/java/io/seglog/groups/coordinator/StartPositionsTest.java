@@ -64,7 +64,11 @@ class StartPositionsTest implements StartPositions.Owner {
       shard.completeRequests();
     }
 
-    assertThat(fetchStarts().stream().map(start -> String.valueOf(start.getRangeIndex())).distinct().collect(joining(" ")))
+    assertThat(
+            fetchStarts().stream()
+                .map(start -> String.valueOf(start.getRangeIndex()))
+                .distinct()
+                .collect(joining(" ")))
         .isEqualTo(indexes);
     assertThat(shard.fetchEntry().getStarts().getHasKafkaReaders()).isEqualTo(hasReaders);
   }

@@ -373,17 +373,22 @@ class ShardOutageClientsTest {
 
   /** Any final refusal makes Java join again. The healthy topic would lose its position too. */
   @ParameterizedTest
-  @CsvSource({"true, false", "false, false", "true, true"})
+  @CsvSource({
+    "true, false, apache-kafka-java",
+    "false, false, apache-kafka-java",
+    "true, true, apache-kafka-java",
+    "true, false, kafka-python"
+  })
   void refusesCommitRetryablyWhileRebalanceWouldLosePosition(
-      boolean isInAffectedTopic, boolean movesCoordinator) {
+      boolean isInAffectedTopic, boolean movesCoordinator, String library) {
     cluster.appendRecords(isInAffectedTopic ? AFFECTED_TOPIC : healthyTopic, 0, 1);
-    ClassicMember member = startMember(JAVA);
+    ClassicMember member = startMember(library);
     assertThat(member.commitOffset(isInAffectedTopic ? healthyTopic : AFFECTED_TOPIC, 0))
         .isEqualTo(Errors.NONE);
     stopShard();
     if (movesCoordinator) {
       cluster.drainCoordinator();
-      member.reconnect(JAVA);
+      member.reconnect(library);
       cluster.simulator.runFor(Duration.ofSeconds(10));
     }
 

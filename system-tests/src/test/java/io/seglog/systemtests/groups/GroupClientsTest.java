@@ -238,8 +238,10 @@ class GroupClientsTest {
     String command = "group reset NAME --topic NAME --only-uncommitted ";
     runCommand(command + "--to-latest --dry-run").requireSuccess();
     runCommand(command + "--to-offset 3").requireSuccess();
-    assertThat(runCommand(command + "--to-earliest --json").requireSuccess()).containsPattern("\"newOffset\" ?: ?3");
-    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess()).isEqualTo("d\n");
+    assertThat(runCommand(command + "--to-earliest --json").requireSuccess())
+        .containsPattern("\"newOffset\" ?: ?3");
+    assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
+        .isEqualTo("d\n");
   }
 
   @Test
