@@ -2,11 +2,7 @@ package io.seglog.systemtests.moves;
 
 import io.seglog.cli.command.Converters;
 import io.seglog.cli.launcher.ClusterOptions;
-import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.launcher.Ports;
-import io.seglog.client.SeglogClient;
-import io.seglog.client.group.GroupConsumerConfig;
-import io.seglog.protocol.message.GroupDescription;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,11 +10,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -44,7 +37,7 @@ public final class GroupMoveCommand implements Callable<Integer> {
   private static final long OLD_SARAMA_BACKOFF_MILLIS = 2 * 2000;
 
   /** Longer than the session timeouts of sarama and the Python clients. */
-  private static final Duration SETTLE_TIME = Duration.ofSeconds(12);
+  static final Duration SETTLE_TIME = Duration.ofSeconds(12);
 
   @Option(names = "--libraries", split = ",", description = "Any of: ${COMPLETION-CANDIDATES}.")
   List<Library> libraries =
@@ -61,9 +54,14 @@ public final class GroupMoveCommand implements Callable<Integer> {
   @Option(
       names = "--idle-groups",
       converter = Converters.Count.class,
-      description =
-          "Instead, adds one broker under this many native groups that only send heartbeats.")
+      description = "Instead, moves this many native groups that only send heartbeats.")
   @Nullable Integer idleGroupCount;
+
+  @Option(
+      names = "--idle-members",
+      converter = Converters.Count.class,
+      description = "Members per group, with --idle-groups.")
+  int idleMemberCount = 1;
 
   @Option(
       names = "--base-port",
@@ -97,7 +95,7 @@ public final class GroupMoveCommand implements Callable<Integer> {
       cluster.retainLogs();
       cluster.startCluster();
       if (idleGroupCount != null) {
-        checkIdleGroups(cluster, idleGroupCount);
+        new IdleGroupCheck(cluster, idleGroupCount, idleMemberCount, this::printResult).runCheck();
       } else {
         checkLibraries(cluster);
       }
@@ -169,57 +167,6 @@ public final class GroupMoveCommand implements Callable<Integer> {
         });
     System.out.printf(
         "%-16s %-21s maxAppendMillis=%d%n", phase, "producer", workload.takeMaxAppendMillis());
-  }
-
-  /** A native member that has to join again takes a new id. */
-  private void checkIdleGroups(TestCluster cluster, int count) {
-    SeglogClient client = cluster.getClient();
-    client.getAdmin().createTopic("events", 2, Map.of()).join();
-    List<String> names = IntStream.range(0, count).mapToObj(index -> "idle-" + index).toList();
-    for (String name : names) {
-      client.createGroupConsumer(
-          GroupConsumerConfig.of(name, List.of("events")).withMaxPollInterval(Duration.ofHours(1)));
-    }
-    TestCluster.waitUntil(
-        "every group has an assignment",
-        () ->
-            describeGroups(client, names).stream()
-                .allMatch(group ->
-                    group.getMembersList().stream()
-                        .anyMatch(member -> member.getAssignmentCount() > 0)));
-    List<GroupDescription> before = describeGroups(client, names);
-    cluster.addBrokers(1);
-    cluster.waitUntilHealthy();
-    Polling.waitUntil(SETTLE_TIME, () -> false);
-    List<GroupDescription> after = describeGroups(client, names);
-    long movedCount =
-        IntStream.range(0, count)
-            .filter(index ->
-                before.get(index).getCoordinatorId() != after.get(index).getCoordinatorId())
-            .count();
-    long disturbedCount =
-        IntStream.range(0, count)
-            .filter(index ->
-                !before.get(index).getMembersList().equals(after.get(index).getMembersList()))
-            .count();
-    printResult(
-        "groupCount=%d, movedCount=%d, disturbedCount=%d"
-            .formatted(count, movedCount, disturbedCount),
-        movedCount > 0 && disturbedCount == 0);
-  }
-
-  private static List<GroupDescription> describeGroups(SeglogClient client, List<String> names) {
-    return names.stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                32,
-                (String name) ->
-                    client
-                        .getGroupAdmin()
-                        .describeGroup(name)
-                        .exceptionally(_ -> GroupDescription.getDefaultInstance())
-                        .join()))
-        .toList();
   }
 
   private void printResult(String text, boolean isWithinLimits) {
