@@ -107,6 +107,18 @@ class UncommittedPositionTest {
     assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
   }
 
+  /** A lost heartbeat response makes the member drop its ranges, and join again with its id. */
+  @Test
+  void keepsPositionOfKip848MemberThatJoinsAgain() {
+    startKip848Member();
+    assertThat(fetchOffset()).isEqualTo(NO_OFFSET);
+    cluster.appendRecords(TOPIC, 0, 1);
+
+    startKip848Member();
+
+    assertThat(fetchOffset()).isZero();
+  }
+
   /** The group never becomes empty, but no member that had a position remains. */
   @Test
   void returnsNoOffsetToNewProcessOfStaticMember() {
