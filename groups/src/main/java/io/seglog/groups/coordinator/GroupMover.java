@@ -159,13 +159,12 @@ public final class GroupMover {
     }
     // Members that cannot be loaded stay here until one of them reaches the new coordinator.
     boolean keepsMembers =
-        group.getWriter().isInOutage()
-            && context.locator().membership().getLocalMember().state() == BrokerState.ACTIVE;
+        context.locator().membership().getLocalMember().state() == BrokerState.ACTIVE;
     sendLoad(
         coordinator,
         LoadGroupRequest.newBuilder()
             .setGroup(group.getName())
-            .setIsOnlyCheck(keepsMembers)
+            .setRequiresMembers(keepsMembers)
             .build(),
         callback);
   }

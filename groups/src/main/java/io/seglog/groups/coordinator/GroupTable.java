@@ -98,13 +98,17 @@ final class GroupTable {
   void reloadGroup(LoadGroupRequest request, Consumer<Result<Empty>> callback) {
     String name = request.getGroup();
     Consumer<Result<Optional<HostedGroup>>> completion =
-        result -> callback.accept(result.flatMap(_ -> Result.DONE));
+        result ->
+            callback.accept(
+                result.flatMap(loaded ->
+                    request.getRequiresMembers() && loaded.filter(HostedGroup::isActive).isEmpty()
+                        ? Result.ofFailure(
+                            ErrorCode.SHARD_UNAVAILABLE, "no members could be loaded")
+                        : Result.DONE));
     Result<Empty> ownership = context.locator().checkLocalCoordinator(name);
     HostedGroup group = groupsByName.get(name);
     if (ownership.isFailure()) {
       callback.accept(ownership);
-    } else if (request.getIsOnlyCheck() && (group == null || !group.isActive())) {
-      callback.accept(Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "the group has no members"));
     } else if (group == null || isSuspended(name)) {
       findGroup(name, completion);
     } else {

@@ -110,11 +110,6 @@ public final class GroupWriter {
     }
   }
 
-  /** Returns whether another coordinator could not continue the members now. */
-  public boolean isInOutage() {
-    return state == State.OUTAGE || state == State.RESUMING;
-  }
-
   public void requestWrite() {
     writeTask.requestRun();
   }

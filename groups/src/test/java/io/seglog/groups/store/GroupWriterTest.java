@@ -182,7 +182,7 @@ class GroupWriterTest {
     shards.maxOffsetBytes = 1000;
 
     group.addMember("b".repeat(1000));
-    assertThat(group.writer.isInOutage()).isTrue();
+    assertThat(group.invalidationCount).isOne();
     shards.maxOffsetBytes = Long.MAX_VALUE;
     simulator.runFor(Duration.ofSeconds(31));
 

@@ -84,6 +84,25 @@ class GroupShardOutageTest {
     assertThat(GroupCluster.findError(member.commitOffset(1))).isEmpty();
   }
 
+  @Test
+  void keepsMemberOnActiveHolderUntilNextCoordinatorCanLoadIt() {
+    SimulatedBroker next = cluster.drainCoordinator();
+    var member = new ClassicMember(cluster, JAVA, topic);
+    member.takeRanges(topic, 4);
+    stopShard(groupShard);
+    next.startIfStopped();
+    cluster.runUntil(next::isReady);
+    cluster.setState(next, BrokerState.ACTIVE);
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(member.commitOffset(topic, 1)).isEqualTo(Errors.NONE);
+
+    startBrokers();
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+    member.reconnect(JAVA);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
   /** Without the marker, only the topic's shard knows that the stored member has left. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
