@@ -82,9 +82,6 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       }
       group.getStateMachine().checkMember(sender);
       GroupMembers.MemberState member = group.getMembers().getMember(sender.getMemberId());
-      if (request.getTicket().hasReceiverId()) {
-        checkReceiver(member, request.getTicket());
-      }
       if (sender.getSequence() < member.lastCommitSequence) {
         throw Errors.INVALID_REQUEST.exception(
             "commit sequence=%d must be at least %d"
@@ -97,18 +94,6 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             .getTopics()
             .estimateGrowthBytes(
                 request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
-  }
-
-  /** A member can keep its generation when it joins on another broker. */
-  private void checkReceiver(GroupMembers.MemberState member, CommitTicket ticket) {
-    if (!context.isLocalTicket(ticket)) {
-      throw Errors.NOT_COORDINATOR.exception("the commit's ticket is of another coordinator");
-    }
-    if (member.joinBrokerId != null && member.joinBrokerId != ticket.getReceiverId()) {
-      throw Errors.REBALANCE_IN_PROGRESS.exception(
-          "the commit has receiverId=%d, but the member has joinBrokerId=%d"
-              .formatted(ticket.getReceiverId(), member.joinBrokerId));
-    }
   }
 
   private Result<Empty> admitMemberTicket() {

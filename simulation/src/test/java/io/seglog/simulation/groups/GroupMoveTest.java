@@ -163,7 +163,7 @@ class GroupMoveTest {
     assertThat(members).map(member -> member.assignment).isEqualTo(assignments);
     assertThat(members).allMatch(member -> member.commitOffset(1).isSuccess());
     assertThat(cluster.brokers.sumCounters())
-        .containsEntry("group_coordinator_fences", 0L)
+        .containsEntry("group_state_outages", 0L)
         .containsEntry("group_refused_commits", 0L)
         .doesNotContainEntry("group_handovers", 0L);
   }

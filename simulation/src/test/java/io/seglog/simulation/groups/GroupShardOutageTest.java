@@ -90,8 +90,6 @@ class GroupShardOutageTest {
     var member = new ClassicMember(cluster, JAVA, topic);
     member.takeRanges(topic, 4);
     stopShard(groupShard);
-    next.startIfStopped();
-    cluster.runUntil(next::isReady);
     cluster.setState(next, BrokerState.ACTIVE);
     cluster.simulator.runFor(Duration.ofSeconds(30));
     assertThat(member.commitOffset(topic, 1)).isEqualTo(Errors.NONE);
@@ -214,11 +212,15 @@ class GroupShardOutageTest {
   }
 
   /**
-   * Kills a set of brokers that ends the quorum of only these shards, and spares the coordinator.
+   * Kills a set of brokers that ends the quorum of only these shards, and spares the coordinator
+   * and drained brokers.
    */
   private void stopShards(List<ShardInfo> stoppedShards) {
     var random = new Random(1);
-    int coordinatorId = cluster.getCoordinator().getId();
+    var sparedIds = new HashSet<>(Set.of(cluster.getCoordinator().getId()));
+    cluster.getControlLoop().membership().listMembers().stream()
+        .filter(member -> member.state() == BrokerState.DRAINING)
+        .forEach(member -> sparedIds.add(member.getBrokerId()));
     Stream.generate(
             () -> {
               var brokerIds = new HashSet<Integer>();
@@ -230,7 +232,7 @@ class GroupShardOutageTest {
               return brokerIds;
             })
         .limit(1000)
-        .filter(brokerIds -> !brokerIds.contains(coordinatorId))
+        .filter(brokerIds -> Collections.disjoint(brokerIds, sparedIds))
         .filter(brokerIds ->
             shards.stream()
                 .filter(shard -> !stoppedShards.contains(shard))
