@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
@@ -25,6 +26,7 @@ final class GroupEntry {
   private boolean hasMembers;
   private boolean coordinatorChanged;
   private long sizeBytes = EMPTY_SIZE_BYTES;
+  private long encodingBytes;
 
   GroupEntry(GroupRecord record) {
     advance = record.getAdvance();
@@ -59,6 +61,11 @@ final class GroupEntry {
   /** Excludes the start positions. */
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the heap, beyond {@link #getSizeBytes}, of non-ASCII metadata and its snapshot. */
+  long getEncodingBytes() {
+    return encodingBytes;
   }
 
   EntryStarts getStarts() {
@@ -102,6 +109,12 @@ final class GroupEntry {
         - estimateSizeBytes(offsetsByRange.get(offset.getRangeIndex()));
   }
 
+  /** As {@link #computeGrowthBytes}, for {@link #getEncodingBytes}. */
+  long computeEncodingGrowthBytes(CommittedOffset offset) {
+    return estimateEncodingBytes(offset)
+        - estimateEncodingBytes(offsetsByRange.get(offset.getRangeIndex()));
+  }
+
   void applyCommit(CommitOffsets commit, long timeMillis) {
     for (CommittedOffset offset : commit.getOffsetsList()) {
       storeOffset(offset);
@@ -138,11 +151,18 @@ final class GroupEntry {
 
   private void storeOffset(CommittedOffset offset) {
     sizeBytes += computeGrowthBytes(offset);
+    encodingBytes += computeEncodingGrowthBytes(offset);
     if (offset.hasOffset()) {
       offsetsByRange.put(offset.getRangeIndex(), offset);
     } else {
       offsetsByRange.remove(offset.getRangeIndex());
     }
+  }
+
+  private static long estimateEncodingBytes(@Nullable CommittedOffset offset) {
+    return offset == null || !offset.hasOffset()
+        ? 0
+        : 2L * (ByteBufUtil.utf8Bytes(offset.getMetadata()) - offset.getMetadata().length());
   }
 
   private static long estimateSizeBytes(@Nullable CommittedOffset offset) {

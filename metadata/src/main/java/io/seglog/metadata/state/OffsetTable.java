@@ -38,6 +38,9 @@ final class OffsetTable {
 
   private static final int START_COMMAND_VERSION = 5;
 
+  /** The first version whose limit counts metadata by its size in UTF-8. */
+  private static final int ENCODING_COMMAND_VERSION = 5;
+
   /** Start positions take at most this fraction of the limit, so that commits keep the rest. */
   private static final int START_SHARE_DIVISOR = 4;
 
@@ -62,6 +65,7 @@ final class OffsetTable {
   private long lastEpoch;
   private long entryBytes;
   private long startBytes;
+  private long encodingBytes;
 
   OffsetTable(ShardRecord record) {
     lastEpoch = record.getLastGroupEpoch();
@@ -239,16 +243,20 @@ final class OffsetTable {
     if (commit.getSequence() > entry.getLastSequence()) {
       CommitOffsets expanded = addInitialOffsets(topic, entry, commit);
       long growthBytes = 0;
+      long encodingGrowthBytes = 0;
       for (CommittedOffset offset : expanded.getOffsetsList()) {
         Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
         if (failure != null) {
           return Result.ofFailure(failure);
         }
         growthBytes += Math.max(0, entry.computeGrowthBytes(offset));
+        if (context.version() >= ENCODING_COMMAND_VERSION) {
+          encodingGrowthBytes += Math.max(0, entry.computeEncodingGrowthBytes(offset));
+        }
       }
-      if (growthBytes > 0
+      if (growthBytes + encodingGrowthBytes > 0
           && (entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES
-              || !reserveCapacity(growthBytes, entry, context))) {
+              || !reserveCapacity(growthBytes + encodingGrowthBytes, entry, context))) {
         return createCapacityFailure(context);
       }
       changeEntry(topic, entry, expanded, growthBytes, context);
@@ -334,7 +342,10 @@ final class OffsetTable {
    */
   private boolean reserveCapacity(
       long growthBytes, @Nullable GroupEntry growingEntry, CommandContext context) {
-    while (getSizeBytes() + growthBytes > context.maxOffsetBytes()) {
+    long maxBytes =
+        context.maxOffsetBytes()
+            - (context.version() >= ENCODING_COMMAND_VERSION ? encodingBytes : 0);
+    while (getSizeBytes() + growthBytes > maxBytes) {
       Optional<GroupEntry> tombstone =
           tombstonesByEpoch.values().stream()
               .filter(entry -> !entry.equals(growingEntry))
@@ -369,6 +380,7 @@ final class OffsetTable {
 
   private void countEntry(GroupEntry entry, int sign) {
     entryBytes += sign * entry.getSizeBytes();
+    encodingBytes += sign * entry.getEncodingBytes();
     startBytes += sign * entry.getStarts().getSizeBytes();
   }
 

@@ -22,6 +22,8 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OffsetTableTest {
   private static final long RETENTION_MILLIS = 1000;
@@ -93,6 +95,20 @@ class OffsetTableTest {
         ErrorCode.INVALID_REQUEST);
     commitOffsets(3, buildOffset(0, 6), CommittedOffset.newBuilder().setRangeIndex(1).build());
     assertThat(fetchOffsets()).containsExactly(buildOffset(0, 6));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, a, true", "5, \u4e2d, false", "4, \u4e2d, true"})
+  void countsMetadataByItsEncodedSizeFromVersion5(int version, String character, boolean fits) {
+    shard.commandVersion = version;
+    shard.maxOffsetBytes = 10_000;
+    CommittedOffset.Builder offset =
+        buildOffset(0, 5).toBuilder().setMetadata(character.repeat(1000));
+    assertThat(commitOffsets(1, offset.build()).isSuccess()).isTrue();
+    shard.restoreFromSnapshot();
+
+    assertThat(commitOffsets(2, offset.setRangeIndex(1).build()).isSuccess()).isEqualTo(fits);
+    assertThat(commitOffsets(3, offset.setRangeIndex(0).setOffset(6).build()).isSuccess()).isTrue();
   }
 
   @Test
