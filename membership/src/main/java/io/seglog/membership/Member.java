@@ -27,6 +27,7 @@ public record Member(
         && first.getRefusesRanges() == second.getRefusesRanges()
         && first.getAtRangeLimit() == second.getAtRangeLimit()
         && first.getAtShardStateLimit() == second.getAtShardStateLimit()
+        && first.getHistoryLimitBytes() == second.getHistoryLimitBytes()
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getUnconnectable() == second.getUnconnectable()
         && first.getStorageDown() == second.getStorageDown()

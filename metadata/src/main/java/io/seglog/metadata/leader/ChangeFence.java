@@ -236,7 +236,7 @@ final class ChangeFence {
   }
 
   private ChangeLog createLog() {
-    logs.add(new ChangeLog(() -> capacity.computeHistoryBytes() / logs.size()));
+    logs.add(new ChangeLog(() -> capacity.computeFenceBytes() / logs.size()));
     return logs.getLast();
   }
 

@@ -96,16 +96,20 @@ final class ShardCapacity {
     return 2 * Math.min(stateBytes, Long.MAX_VALUE / 2) - usedBytes;
   }
 
-  /** Returns the entry limit of each replicated {@link RequestHistory}. */
-  long computeMaxHistoryEntryCount() {
-    return Math.max(1, computeHistoryBytes() / RequestHistory.BYTES_PER_ENTRY_LIMIT);
+  /** Returns the entry limit of each {@link RequestHistory}, which every voter must hold. */
+  long computeMaxHistoryEntryCount(long voterLimitBytes) {
+    long limitBytes = Math.min(voterLimitBytes, memory.getLimitBytes(MemoryKind.HISTORIES));
+    return Math.max(1, divideHistoryBytes(limitBytes) / RequestHistory.BYTES_PER_ENTRY_LIMIT);
   }
 
-  /** Returns the heap for the request histories of a shard, and for its {@link ChangeFence}. */
-  long computeHistoryBytes() {
-    return memory.getLimitBytes(MemoryKind.HISTORIES)
-        / 2
-        / Math.max(1, hostedShardCount.getAsInt());
+  /** Returns the heap for the {@link ChangeFence} of a shard. */
+  long computeFenceBytes() {
+    return divideHistoryBytes(memory.getLimitBytes(MemoryKind.HISTORIES));
+  }
+
+  /** The request histories of each shard take as much as its fence. */
+  private long divideHistoryBytes(long limitBytes) {
+    return limitBytes / 2 / Math.max(1, hostedShardCount.getAsInt());
   }
 
   private long computeShareBytes() {

@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.protocol.message.BrokerLoad;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -16,6 +17,17 @@ record VoterMemory(Membership membership, ShardGroup<?> group) {
 
   boolean isAnyAtShardStateLimit() {
     return hasLiveVoter(BrokerLoad::getAtShardStateLimit);
+  }
+
+  /** Includes the voters that are down, which will load the histories with a snapshot. */
+  long getMinHistoryLimitBytes() {
+    return group.getShardInfo().getVoterIdsList().stream()
+        .map(membership::findMember)
+        .filter(Objects::nonNull)
+        .mapToLong(member -> member.load().getHistoryLimitBytes())
+        .filter(limitBytes -> limitBytes > 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   private boolean hasLiveVoter(Predicate<BrokerLoad> filter) {

@@ -38,6 +38,7 @@ final class MemorySampler {
         .setRefusesSegments(
             isCritical(MemoryKind.STORED_SEGMENTS) || isCritical(MemoryKind.DURABLE_STATE))
         .setAtShardStateLimit(isCritical(MemoryKind.SHARD_STATE))
+        .setHistoryLimitBytes(memory.getLimitBytes(MemoryKind.HISTORIES))
         .setRefusesRanges(memory.hasRecentRefusal(MemoryKind.LED_RANGES, REFUSAL_SAMPLE_COUNT))
         .setRefusesProducers(
             memory.hasRecentRefusal(MemoryKind.LED_PRODUCERS, REFUSAL_SAMPLE_COUNT));
