@@ -9,6 +9,7 @@ public abstract class TrafficCounter {
   long readBytes;
   long lastWindowAppendedBytes;
   long lastWindowReadBytes;
+  int meterIndex;
   boolean metered;
 
   /** Returns the name of the range's topic, or the empty string if it is unknown. */
@@ -20,5 +21,19 @@ public abstract class TrafficCounter {
 
   public long getReadBytesPerSecond() {
     return Math.ceilDiv(lastWindowReadBytes, TrafficMeter.WINDOW_SECONDS);
+  }
+
+  void moveCountsTo(TrafficCounter target) {
+    target.appendedBytes = appendedBytes;
+    target.readBytes = readBytes;
+    target.lastWindowAppendedBytes = lastWindowAppendedBytes;
+    target.lastWindowReadBytes = lastWindowReadBytes;
+    target.meterIndex = meterIndex;
+    target.metered = true;
+    appendedBytes = 0;
+    readBytes = 0;
+    lastWindowAppendedBytes = 0;
+    lastWindowReadBytes = 0;
+    metered = false;
   }
 }

@@ -21,8 +21,8 @@ public final class TrafficMeter {
 
   private static final long NAME_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Counts a topic's segment reads, whose requests and replicas have only its id. */
-  private static final class SegmentReads extends TrafficCounter {
+  /** Counts an unloaded range, or a topic's segment reads, whose requests have only its id. */
+  private static final class TopicTraffic extends TrafficCounter {
     private String topicName = "";
 
     @Override
@@ -34,7 +34,7 @@ public final class TrafficMeter {
   private final EventLoop eventLoop;
   private final MetadataService metadata;
   private final List<TrafficCounter> counters = new ArrayList<>();
-  private final Map<TopicId, SegmentReads> segmentReadsByTopic = new LinkedHashMap<>();
+  private final Map<TopicId, TopicTraffic> segmentReadsByTopic = new LinkedHashMap<>();
 
   public TrafficMeter(EventLoop eventLoop, MetadataService metadata) {
     this.eventLoop = eventLoop;
@@ -53,7 +53,17 @@ public final class TrafficMeter {
 
   public void countSegmentRead(TopicId topicId, int sizeBytes) {
     if (sizeBytes > 0) {
-      countRead(segmentReadsByTopic.computeIfAbsent(topicId, _ -> new SegmentReads()), sizeBytes);
+      countRead(segmentReadsByTopic.computeIfAbsent(topicId, _ -> new TopicTraffic()), sizeBytes);
+    }
+  }
+
+  /** Keeps the recent traffic of an unloaded range, without retaining the range for two windows. */
+  public void releaseCounter(TrafficCounter counter) {
+    if (counter.metered) {
+      var copy = new TopicTraffic();
+      copy.topicName = counter.getTopicName();
+      counter.moveCountsTo(copy);
+      counters.set(counter.meterIndex, copy);
     }
   }
 
@@ -69,7 +79,7 @@ public final class TrafficMeter {
                 Operations.createLookup(topicId),
                 NAME_TIMEOUT_NANOS,
                 result -> {
-                  SegmentReads reads = segmentReadsByTopic.get(topicId);
+                  TopicTraffic reads = segmentReadsByTopic.get(topicId);
                   if (reads != null && result.isSuccess()) {
                     reads.topicName = result.getValue().getTopic().getName();
                   }
@@ -81,6 +91,7 @@ public final class TrafficMeter {
   private void addCounter(TrafficCounter counter, int sizeBytes) {
     if (!counter.metered && sizeBytes > 0) {
       counter.metered = true;
+      counter.meterIndex = counters.size();
       counters.add(counter);
       if (counters.size() == 1) {
         scheduleWindowEnd();
@@ -101,6 +112,9 @@ public final class TrafficMeter {
       counter.readBytes = 0;
       return !counter.metered;
     });
+    for (int index = 0; index < counters.size(); index++) {
+      counters.get(index).meterIndex = index;
+    }
     segmentReadsByTopic.values().removeIf(reads -> !reads.metered);
     if (!counters.isEmpty()) {
       scheduleWindowEnd();

@@ -3,6 +3,7 @@ package io.seglog.replication.follower;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.replication.ReadableRange;
+import io.seglog.replication.TrafficMeter;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.runtime.EventLoop;
@@ -16,12 +17,14 @@ import org.jspecify.annotations.Nullable;
 final class FollowedRanges {
   private final EventLoop eventLoop;
   private final Ticker ticker;
+  private final TrafficMeter traffic;
   private final LongAdder openedCount;
   private final Map<RangeId, FollowedRange> rangesById = new HashMap<>();
 
   FollowedRanges(PeerContext context) {
     eventLoop = context.getEventLoop();
     ticker = context.ticker();
+    traffic = context.loop().traffic();
     openedCount =
         context.registerCounter(
             "read_follower_starts", "Subscriptions and fetches that started on a follower.");
@@ -58,6 +61,7 @@ final class FollowedRanges {
         if (range != null) {
           rangesById.remove(range.getRangeId(), range);
           range.redirectReaders();
+          traffic.releaseCounter(range);
         }
       });
     }

@@ -93,6 +93,7 @@ public final class FollowerReplicas {
     loop.environment()
         .memory()
         .addSource(MemoryKind.FOLLOWED_PRODUCERS, producerUsage::getHeapBytes);
+    loop.environment().memory().addSource(MemoryKind.SEGMENT_FENCES, fencedEpochsByRange::size);
     context.ticker().addTask(this::onTick);
   }
 

@@ -11,6 +11,7 @@ public final class HeapEstimates {
   public static final int FETCHED_PARTITION_BYTES = 320;
   public static final int LED_RANGE_BYTES = 1536;
   public static final int FOLLOWED_SEGMENT_BYTES = 640;
+  public static final int SEGMENT_FENCE_BYTES = 80;
 
   /**
    * A led range with the two replicas that a balanced broker follows for each, rounded up to a

@@ -56,6 +56,11 @@ public enum MemoryKind {
       STATE,
       "replication_followed_producer_bytes",
       "Heap of the producer state of the active segments that this broker follows."),
+  SEGMENT_FENCES(
+      STATE,
+      "replication_fenced_ranges",
+      "Ranges with a segment that was fenced here while it was not open. A restart frees them.",
+      HeapEstimates.SEGMENT_FENCE_BYTES),
   CONNECTIONS(
       STATE,
       "client_connections",
