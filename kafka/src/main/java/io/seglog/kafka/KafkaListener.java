@@ -21,6 +21,7 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.loop.FanOut;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.runtime.network.ConnectionLimiter;
@@ -40,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 public final class KafkaListener {
   private final BrokerServices broker;
   private final ConnectionLimiter limiter;
-  private final RedirectedBatches redirectedBatches = new RedirectedBatches();
-  private final FailedSends failedSends = new FailedSends();
+  private final RedirectedBatches redirectedBatches;
+  private final FailedSends failedSends;
 
   /** Counts the part of {@code request.memory.bytes} that small Produce requests hold. */
   private final MemoryBudget smallProduceMemory = new MemoryBudget(Long.MAX_VALUE);
@@ -63,6 +64,9 @@ public final class KafkaListener {
   public KafkaListener(BrokerServices broker, ConnectionLimiter limiter) {
     this.limiter = limiter;
     this.broker = broker;
+    MemoryTree memory = broker.dataLoops().getFirst().context().environment().memory();
+    redirectedBatches = new RedirectedBatches(memory);
+    failedSends = new FailedSends(memory);
     adapters = new KafkaAdapter[broker.dataLoops().size()];
     localAppenders = new LocalAppender[adapters.length];
     pauseDetectors = new PauseDetector[adapters.length];

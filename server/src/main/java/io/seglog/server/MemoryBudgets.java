@@ -8,6 +8,7 @@ import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.HeapShare;
 import io.seglog.security.SecuritySettings;
 import io.seglog.storage.StorageSettings;
 import java.util.List;
@@ -37,16 +38,17 @@ final class MemoryBudgets {
 
   private static final List<Budget> BUDGETS =
       List.of(
+          // Direct memory, whose limit equals that of the heap. Connections take another quarter.
           new Budget(StorageSettings.CACHE_BYTES, CACHE_HEAP_DIVISOR, Kind.BUFFERS),
           new Budget(StorageSettings.FILE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.BUFFER_BYTES, 8, Kind.BUFFERS_PER_LOOP),
-          new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
+          new Budget(KafkaSettings.MEMORY_BYTES, 8, Kind.BUFFERS),
           new Budget(ReplicationSettings.MAX_BATCH_BYTES, 15, Kind.STATE),
+          // Caps on single kinds. They overlap, and the shares of the memory tree limit their sums.
+          new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.RANGE_STATE_BYTES, 2, Kind.STATE),
           new Budget(MetadataSettings.STATE_BYTES, 3, Kind.STATE),
           new Budget(GroupSettings.MEMORY_BYTES, 8, Kind.STATE),
-          new Budget(KafkaSettings.MEMORY_BYTES, 8, Kind.BUFFERS),
-          new Budget(BrokerSettings.REQUEST_MEMORY_BYTES, 4, Kind.STATE),
           new Budget(CompactionSettings.INDEX_BYTES, 6, Kind.STATE),
           new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),
           new Budget(MetadataSettings.CACHE_BYTES, 64, Kind.BUFFERS));
@@ -79,7 +81,14 @@ final class MemoryBudgets {
               Math.min(maxHeapBytes / CACHE_HEAP_DIVISOR, maxCacheBytes));
     }
     result = StorageSettings.resolveReservedBytes(result, BrokerConfig.getDataLoopCount(settings));
-    result = limitDefault(result, BrokerSettings.STATE_BYTES, maxHeapBytes / 3 * 2);
+    result =
+        limitDefault(
+            result, BrokerSettings.STATE_BYTES, HeapShare.STATE.computeBytes(maxHeapBytes));
+    result =
+        limitDefault(
+            result,
+            BrokerSettings.REQUEST_MEMORY_BYTES,
+            HeapShare.REQUESTS.computeBytes(maxHeapBytes));
     int connectionSizeBytes =
         settings.getValue(SecuritySettings.DIRECTORY).isEmpty()
             ? HeapEstimates.CONNECTION_BYTES

@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.message.GroupEpoch;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 
 /**
@@ -15,8 +16,8 @@ final class CommitOrderCache {
 
   private final LruCache<Key, Entry> entries;
 
-  CommitOrderCache(long maxSizeBytes) {
-    entries = new LruCache<>(maxSizeBytes, Entry::sizeBytes);
+  CommitOrderCache(Environment environment, long maxSizeBytes) {
+    entries = new LruCache<>(environment, maxSizeBytes, Entry::sizeBytes);
   }
 
   /** Call this when {@code session} closes, unless another broker continues it. */

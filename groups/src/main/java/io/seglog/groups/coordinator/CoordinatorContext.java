@@ -59,7 +59,7 @@ record CoordinatorContext(
         // By default 45 s, the session timeout of a classic Kafka consumer.
         settings.getValue(GroupSettings.SESSION_TIMEOUT) / 2 * 3,
         memory,
-        new CommitOrderCache(memory.getLimitBytes() / 16),
+        new CommitOrderCache(shards.environment(), memory.getLimitBytes() / 16),
         brokerChangeNanos,
         new GroupShards(
             shards.environment(),

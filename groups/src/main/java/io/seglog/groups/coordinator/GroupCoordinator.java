@@ -43,7 +43,9 @@ public final class GroupCoordinator {
     mover = new GroupMover(context, settings, rpc);
     table = mover.getTable();
     deleter = new GroupDeleter(context, this);
-    memberConnections = new MemberConnections(context.memory().getLimitBytes() / 16);
+    memberConnections =
+        new MemberConnections(
+            context.shards().environment(), context.memory().getLimitBytes() / 16);
   }
 
   public MemberConnections getMemberConnections() {

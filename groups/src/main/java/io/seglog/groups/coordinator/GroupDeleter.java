@@ -32,7 +32,8 @@ final class GroupDeleter {
   GroupDeleter(CoordinatorContext context, GroupCoordinator coordinator) {
     this.context = context;
     this.coordinator = coordinator;
-    refusedDeletions = new RefusedDeletions(context.memory().getLimitBytes() / 64);
+    refusedDeletions =
+        new RefusedDeletions(context.shards().environment(), context.memory().getLimitBytes() / 64);
   }
 
   boolean isDeleting(String name) {

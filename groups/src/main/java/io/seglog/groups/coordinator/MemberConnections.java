@@ -1,5 +1,6 @@
 package io.seglog.groups.coordinator;
 
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import java.util.List;
 
@@ -18,8 +19,8 @@ public final class MemberConnections {
 
   private final LruCache<Key, Entry> entries;
 
-  MemberConnections(long maxSizeBytes) {
-    entries = new LruCache<>(maxSizeBytes, Entry::sizeBytes);
+  MemberConnections(Environment environment, long maxSizeBytes) {
+    entries = new LruCache<>(environment, maxSizeBytes, Entry::sizeBytes);
   }
 
   /** Records a connection, or returns false if one of {@code ids} has used a newer one. */

@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.message.CommitTicket;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import java.util.List;
 import java.util.UUID;
@@ -22,9 +23,10 @@ final class RefusedDeletions {
 
   private final LruCache<String, Refusal> refusalsByGroup;
 
-  RefusedDeletions(long maxSizeBytes) {
+  RefusedDeletions(Environment environment, long maxSizeBytes) {
     refusalsByGroup =
-        new LruCache<>(Math.max(ENTRY_SIZE_BYTES, maxSizeBytes), _ -> ENTRY_SIZE_BYTES);
+        new LruCache<>(
+            environment, Math.max(ENTRY_SIZE_BYTES, maxSizeBytes), _ -> ENTRY_SIZE_BYTES);
   }
 
   /** Returns whether {@code ticket} follows a refusal since which no offset has changed. */

@@ -65,11 +65,15 @@ final class EpochGuard {
   private final LongAdder comparisonCount;
 
   /** The comparisons that ended too late for their request, and await its retry or successor. */
-  private final LruCache<ComparisonKey, RetainedBatchComparison> lateComparisons =
-      new LruCache<>(OUTCOME_CACHE_BYTES, RetainedBatchComparison::estimateHeapBytes);
+  private final LruCache<ComparisonKey, RetainedBatchComparison> lateComparisons;
 
   EpochGuard(RangeServices loop) {
     this.loop = loop;
+    lateComparisons =
+        new LruCache<>(
+            loop.context().environment(),
+            OUTCOME_CACHE_BYTES,
+            RetainedBatchComparison::estimateHeapBytes);
     comparisonCount =
         loop.context()
             .environment()

@@ -3,6 +3,7 @@ package io.seglog.kafka.produce;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.ForwardAppend.Repetition;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.memory.MemoryTree;
 
 /**
  * The idempotent KafkaJS sends that have failed at this broker, each until its producer continues.
@@ -17,13 +18,20 @@ public final class FailedSends {
   /** {@code repetition} describes a next batch with the same records. */
   private record FailedBatch(int baseSequence, BatchDigest digest, Repetition repetition) {}
 
-  private final LruCache<Key, FailedBatch> batchesByKey =
-      new LruCache<>(MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+  private final LruCache<Key, FailedBatch> batchesByKey;
 
   private record SendKey(long producerId, long recordsHash) {}
 
-  private final LruCache<SendKey, Long> layoutHashesBySend =
-      new LruCache<>(MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+  private final LruCache<SendKey, Long> layoutHashesBySend;
+
+  public FailedSends(MemoryTree memory) {
+    batchesByKey =
+        new LruCache<>(
+            memory, LruCache.createLockedExecutor(this), MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+    layoutHashesBySend =
+        new LruCache<>(
+            memory, LruCache.createLockedExecutor(this), MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+  }
 
   /** Records a request that its producer will retry, although some batches may be stored. */
   synchronized void recordRetriedSend(SendDigest send) {

@@ -8,6 +8,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RedirectedBatch;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.concurrent.TimeUnit;
 
@@ -24,8 +25,13 @@ public final class RedirectedBatches {
   private static final int MEMORY_BYTES = 4 << 20;
   private static final int BYTES_PER_BATCH = 256;
 
-  private final LruCache<RedirectedBatch, Boolean> batches =
-      new LruCache<>(MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+  private final LruCache<RedirectedBatch, Boolean> batches;
+
+  public RedirectedBatches(MemoryTree memory) {
+    batches =
+        new LruCache<>(
+            memory, LruCache.createLockedExecutor(this), MEMORY_BYTES, _ -> BYTES_PER_BATCH);
+  }
 
   /** Serves the notices that other brokers send to {@code loop}. Call it on that loop. */
   public void registerReceiver(RangeServices loop) {

@@ -67,15 +67,23 @@ final class SequenceReuseGuard {
    * The batches that have competed for a sequence and may be stored, with the time of that. Their
    * sends may still retry them under any sequence. The maps are immutable and not empty.
    */
-  private final LruCache<Key, Map<BatchDigest, Long>> displacedNanosByProducer =
-      new LruCache<>(DISPLACED_CACHE_BYTES, batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
+  private final LruCache<Key, Map<BatchDigest, Long>> displacedNanosByProducer;
 
   /** The last batches that this loop has committed for each producer, oldest first. */
-  private final LruCache<Key, List<CommittedBatch>> committedBatchesByProducer =
-      new LruCache<>(COMMITTED_CACHE_BYTES, batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
+  private final LruCache<Key, List<CommittedBatch>> committedBatchesByProducer;
 
   SequenceReuseGuard(RangeServices loop) {
     this.loop = loop;
+    displacedNanosByProducer =
+        new LruCache<>(
+            loop.context().environment(),
+            DISPLACED_CACHE_BYTES,
+            batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
+    committedBatchesByProducer =
+        new LruCache<>(
+            loop.context().environment(),
+            COMMITTED_CACHE_BYTES,
+            batches -> (batches.size() + 1L) * BYTES_PER_DIGEST);
   }
 
   /** As {@link LocalAppender#appendBatch}. */

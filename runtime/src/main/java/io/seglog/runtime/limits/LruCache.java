@@ -36,14 +36,6 @@ public final class LruCache<K, V> implements MemoryTree.Cache {
     memory.addCache(this);
   }
 
-  /** Creates a cache whose owner counts {@link #getSizeBytes} as a part of its own size. */
-  public LruCache(long maxSizeBytes, ToLongFunction<V> sizeEstimator) {
-    owner = Runnable::run;
-    this.maxSizeBytes = maxSizeBytes;
-    this.sizeEstimator = sizeEstimator;
-    limitBytes = maxSizeBytes;
-  }
-
   /** Returns the owner of a cache that several threads use while they hold {@code lock}. */
   public static Executor createLockedExecutor(Object lock) {
     return task -> {

@@ -25,7 +25,7 @@ public enum HeapShare {
   }
 
   public long computeBytes(long heapBytes) {
-    return heapBytes / TOTAL_WEIGHT * weight;
+    return (long) ((double) heapBytes * weight / TOTAL_WEIGHT);
   }
 
   /** Returns the size of this share in the heap whose {@link #STATE} has {@code stateBytes}. */

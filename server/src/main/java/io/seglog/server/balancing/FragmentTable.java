@@ -12,6 +12,7 @@ import io.seglog.protocol.message.ReserveCapacityResponse;
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.RollTarget;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -45,7 +46,7 @@ final class FragmentTable {
   private final MembershipService membership;
   private final Clock clock;
   private final RangeMover mover;
-  private final LabelResolver resolver = new LabelResolver();
+  private final LabelResolver resolver;
   private final Map<Long, Fragment> fragmentsByLabel = new TreeMap<>();
   private final Fragment unlabeled;
   private final Fragment quiet;
@@ -54,9 +55,13 @@ final class FragmentTable {
   private long gatheringEndNanos;
 
   FragmentTable(
-      MembershipService membership, Clock clock, RangeMover mover, long minGroupBytesPerSecond) {
+      MembershipService membership,
+      Environment environment,
+      RangeMover mover,
+      long minGroupBytesPerSecond) {
     this.membership = membership;
-    this.clock = clock;
+    clock = environment.clock();
+    resolver = new LabelResolver(environment);
     this.mover = mover;
     unlabeled = new Fragment(LabelResolver.NO_LABEL, clock);
     quiet = new Fragment(LabelResolver.NO_LABEL, clock);

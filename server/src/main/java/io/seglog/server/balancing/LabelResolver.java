@@ -2,6 +2,7 @@ package io.seglog.server.balancing;
 
 import io.seglog.replication.RangeLoad;
 import io.seglog.replication.WriterSummary;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.stream.Collectors;
 final class LabelResolver {
   static final long NO_LABEL = WriterSummary.NO_WRITER;
   private static final int MAX_WRITER_COUNT = 8192;
+  private static final long WRITER_SIZE_BYTES = 80;
   private static final int MAX_VOTE_COUNT = 8;
   private static final int MAX_RELATED_WRITER_COUNT = 16;
 
@@ -47,7 +49,12 @@ final class LabelResolver {
     }
   }
 
-  private final LruCache<Long, Writer> writers = new LruCache<>(MAX_WRITER_COUNT, _ -> 1);
+  private final LruCache<Long, Writer> writers;
+
+  LabelResolver(Environment environment) {
+    writers =
+        new LruCache<>(environment, MAX_WRITER_COUNT * WRITER_SIZE_BYTES, _ -> WRITER_SIZE_BYTES);
+  }
 
   /** Learns from {@code ranges}, and groups them. Those without a settled label get NO_LABEL. */
   Map<Long, List<RangeLoad>> groupRanges(List<RangeLoad> ranges) {

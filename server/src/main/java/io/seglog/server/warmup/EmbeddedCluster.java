@@ -5,6 +5,7 @@ import io.seglog.client.common.ClientConfig;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
 import io.seglog.server.Broker;
@@ -69,6 +70,10 @@ public final class EmbeddedCluster implements AutoCloseable {
   /** Returns the sum of a metric over all brokers. */
   public long sumMetric(String name) {
     return hosts.stream().mapToLong(host -> host.getMetrics().getValue(name)).sum();
+  }
+
+  public List<MemoryTree> listMemoryTrees() {
+    return hosts.stream().map(SystemHost::getMemory).toList();
   }
 
   /** Stops a broker's threads and closes its sockets, without any handover. */
