@@ -49,8 +49,8 @@ Three brokers and a 0.3 client on four cores of a loaded host. Each run makes th
 
 The last row's two changes were not timed separately. A single change takes two more round trips: to the shard's leader and to the client.
 
-At one intermediate commit, `LocalityTest` measured a leader load of 1.42 for seed 1, above its limit of 1.35. On a later one, 30 seeds gave a median of 1.06 with the confirmation and 1.05 without,
-and maxima of 1.23 and 1.14. The outlier was not traced.
+The extra messages change every simulated trace, and `LocalityTest` then failed for one seed. With nine brokers and a shared topic, 4 of 120 seeds exceed its limits for the leader load or the rolls
+with the confirmation, and 8 of 120 without it. The test thus depends on its seeds, and the balancer's late rolls in those runs are not traced.
 
 ### What remains
 
