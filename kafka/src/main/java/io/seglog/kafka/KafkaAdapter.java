@@ -10,6 +10,7 @@ import io.seglog.kafka.admin.LogDirectoryHandler;
 import io.seglog.kafka.admin.TopicCreator;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
@@ -23,7 +24,6 @@ import io.seglog.kafka.group.GroupApis;
 import io.seglog.kafka.metadata.MetadataHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
 import io.seglog.kafka.produce.FailedSends;
-import io.seglog.kafka.produce.ForwardRoutes;
 import io.seglog.kafka.produce.LocalAppender;
 import io.seglog.kafka.produce.LoopAppenders;
 import io.seglog.kafka.produce.ProduceHandler;
@@ -57,6 +57,7 @@ final class KafkaAdapter {
   private final MemoryBudget smallProduceMemory;
   private final FrameMemory frameMemory;
   private final TopicCatalog catalog;
+  private final KnownRoutes knownRoutes;
   private final LoopAppenders appenders;
   private final ProducerDrain producerDrain;
   private final Environment environment;
@@ -87,16 +88,16 @@ final class KafkaAdapter {
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);
     catalog = metadata.getCatalog();
-    var forwardRoutes = new ForwardRoutes(context, directory, metadata::findRouteHint);
-    appenders = new LoopAppenders(context, localAppender, forwardRoutes);
+    knownRoutes = new KnownRoutes(context, directory, metadata::findRouteHint);
+    appenders = new LoopAppenders(context, localAppender, knownRoutes);
     var produceHandler =
         new ProduceHandler(
-            context, directory, forwardRoutes, redirectedBatches, failedSends, appendersByLoop);
+            context, directory, knownRoutes, redirectedBatches, failedSends, appendersByLoop);
     produceHandler.registerApis(registry);
     producerDrain =
         new ProducerDrain(
             context.getEventLoop(), connections, produceHandler, appenders.forwarder());
-    new FetchHandler(context, directory).registerApis(registry);
+    new FetchHandler(context, directory, knownRoutes).registerApis(registry);
     new LogDirectoryHandler(context).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
@@ -182,10 +183,11 @@ final class KafkaAdapter {
     connection.setRegistry(restrictedRegistry);
   }
 
-  private static void registerTopicApis(
+  private void registerTopicApis(
       ApiRegistry registry, AdminOperations operations, MetadataHandler metadata) {
     metadata.registerApis(registry);
-    new OffsetHandler(operations.context(), operations.directory()).registerApis(registry);
+    new OffsetHandler(operations.context(), operations.directory(), knownRoutes)
+        .registerApis(registry);
     new TopicCreator(operations).registerApis(registry);
     new DeletionHandler(operations).registerApis(registry);
     new ConfigHandler(operations).registerApis(registry);

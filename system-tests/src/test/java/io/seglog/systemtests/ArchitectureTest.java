@@ -19,7 +19,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /**
- * Checks the module order of docs/internals/architecture.md, and the determinism that the simulator needs.
+ * Checks the module order of docs/internals/architecture.md, and the determinism that the simulator
+ * needs.
  */
 class ArchitectureTest {
   static final List<String> MODULES =
@@ -100,6 +101,17 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.seglog.runtime..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void onlyClientProfileKnowsClientLibraries() {
+    classes()
+        .that()
+        .haveSimpleName("ClientLibrary")
+        .should()
+        .onlyHaveDependentClassesThat()
+        .haveNameMatching(".*\\.Client(Library|Profile)(\\$.*)?")
         .check(CLASSES);
   }
 

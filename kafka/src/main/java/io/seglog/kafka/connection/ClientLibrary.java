@@ -1,6 +1,7 @@
 package io.seglog.kafka.connection;
 
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -30,7 +31,7 @@ enum ClientLibrary {
   static final int KAFKAJS_FIND_COORDINATOR_VERSION = 2;
 
   private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
-  private static final int KAFKAJS_SYNC_GROUP_VERSION = 3;
+  private static final int KAFKAJS_MEMBERSHIP_VERSION = 3;
   private static final int KAFKAJS_OFFSET_FETCH_VERSION = 4;
   private static final int KAFKAJS_OFFSET_COMMIT_VERSION = 5;
 
@@ -57,15 +58,17 @@ enum ClientLibrary {
 
   /**
    * Returns whether a request without a software name is of a KafkaJS member. No other known
-   * library has its OffsetCommit version, or combines its SyncGroup and OffsetFetch versions.
+   * library has its OffsetCommit version, or combines its OffsetFetch version with that of its
+   * SyncGroup and Heartbeat.
    */
   static boolean isKafkaJsMember(RequestHeader header, Map<ApiKeys, Short> versionsByApi) {
     return switch (header.apiKey()) {
       case OFFSET_COMMIT -> header.apiVersion() == KAFKAJS_OFFSET_COMMIT_VERSION;
       case OFFSET_FETCH ->
           header.apiVersion() == KAFKAJS_OFFSET_FETCH_VERSION
-              && versionsByApi.getOrDefault(ApiKeys.SYNC_GROUP, (short) -1)
-                  == KAFKAJS_SYNC_GROUP_VERSION;
+              && Stream.of(ApiKeys.SYNC_GROUP, ApiKeys.HEARTBEAT)
+                  .map(versionsByApi::get)
+                  .anyMatch(version -> version != null && version == KAFKAJS_MEMBERSHIP_VERSION);
       default -> false;
     };
   }

@@ -232,6 +232,15 @@ public final class ClientProfile {
         && findCoordinatorVersion >= ClientLibrary.KAFKAJS_FIND_COORDINATOR_VERSION;
   }
 
+  /**
+   * Returns whether the member lists a partition's end on this connection only if OffsetFetch has
+   * returned no offset and its policy is {@code latest}, and starts at the result. sarama lists
+   * both ends under either policy, and the others list on a connection that names no group.
+   */
+  public boolean listsEndOnlyToReset() {
+    return library == KAFKAJS_MEMBER;
+  }
+
   /** KafkaJS keeps its coordinator until it joins again, which NOT_COORDINATOR makes it do. */
   public boolean findsCoordinatorOnlyToJoin() {
     return library == KAFKAJS_MEMBER;

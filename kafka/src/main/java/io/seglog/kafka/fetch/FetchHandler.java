@@ -1,6 +1,7 @@
 package io.seglog.kafka.fetch;
 
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
@@ -30,6 +31,7 @@ public final class FetchHandler {
 
   private final AdapterContext context;
   private final TopicDirectory directory;
+  private final KnownRoutes routes;
   private final ReplicaRedirects redirects;
   private final long maxPartitionCount;
   private final LongAdder refusedSessionCount;
@@ -37,7 +39,8 @@ public final class FetchHandler {
   private final Executor largeSessionExecutor;
   private int partitionCount;
 
-  public FetchHandler(AdapterContext context, TopicDirectory directory) {
+  public FetchHandler(AdapterContext context, TopicDirectory directory, KnownRoutes routes) {
+    this.routes = routes;
     this.context = context;
     this.directory = directory;
     redirects = new ReplicaRedirects(context);
@@ -78,6 +81,10 @@ public final class FetchHandler {
     }
     partitionCount++;
     return true;
+  }
+
+  KnownRoutes getRoutes() {
+    return routes;
   }
 
   ReplicaRedirects getRedirects() {

@@ -157,12 +157,11 @@ final class FetchSession {
     return requestVersion >= FIRST_EMPTY_BATCH_VERSION;
   }
 
-  AdapterContext getContext() {
-    return context;
-  }
-
-  boolean usesGateway() {
-    return connection.getProfile().usesGateway();
+  /** Returns null unless this broker is the client's gateway. */
+  @Nullable GatewayPartition createGatewayPartition(TopicSelector topic) {
+    return connection.getProfile().usesGateway()
+        ? new GatewayPartition(context, handler.getRoutes(), topic)
+        : null;
   }
 
   void markReadPending(SessionPartition partition) {

@@ -2,6 +2,7 @@ package io.seglog.kafka.fetch;
 
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
@@ -17,6 +18,7 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.FanOut;
@@ -37,7 +39,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 
 /** Serves ListOffsets and OffsetForLeaderEpoch. Neither answers from a deposed leader's state. */
-public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
+public record OffsetHandler(AdapterContext context, TopicDirectory directory, KnownRoutes routes) {
   public void registerApis(ApiRegistry registry) {
     // Later versions add only searches for the greatest timestamp and for tiered storage.
     registry.registerApi(ApiKeys.LIST_OFFSETS, 6, ListOffsetsRequest.class, this::listOffsets);
@@ -178,6 +180,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
         (topicId, done) ->
             new OffsetSearch(done)
                 .startSearch(
+                    topic,
                     topicId.getRangeId(request.partitionIndex()),
                     request.timestamp(),
                     !profile.handlesAllRetries()),
@@ -195,7 +198,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
     }
 
     /** With {@code forwards}, it asks the leader if that is another broker. */
-    void startSearch(RangeId rangeId, long timestamp, boolean forwards) {
+    void startSearch(TopicSelector topic, RangeId rangeId, long timestamp, boolean forwards) {
       probeTimer =
           context
               .getEventLoop()
@@ -208,6 +211,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
                               rangeId.getTopicId(),
                               () ->
                                   reportResult(Result.ofFailure(ShardMonitor.SHARD_UNAVAILABLE))));
+      Route describedRoute = forwards ? routes.findDescribedRoute(topic, rangeId) : null;
       RangeServices owner = context.getOwnerLoop(rangeId);
       Consumer<Result<FindOffsetResponse>> done =
           context.getEventLoop().bindCallback(this::reportResult);
@@ -215,7 +219,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory) {
           owner,
           () -> {
             if (forwards) {
-              owner.remoteRanges().findOffset(rangeId, timestamp, done);
+              owner.remoteRanges().findOffset(rangeId, describedRoute, timestamp, done);
             } else {
               owner.remoteRanges().findLocalOffset(rangeId, timestamp, done);
             }

@@ -39,8 +39,24 @@ public final class RangeRouter {
     entriesByRange = new LruCache<>(environment, maxSizeBytes, _ -> BYTES_PER_ROUTE);
   }
 
+  /** Records {@code describedRoute} if it is the newest known route, and returns that. */
+  public @Nullable Route selectRoute(RangeId rangeId, @Nullable Route describedRoute) {
+    Entry entry = entriesByRange.findValue(rangeId);
+    if (describedRoute != null
+        && (entry == null || describedRoute.getEpoch() > entry.route().getEpoch())) {
+      recordRoute(rangeId, describedRoute);
+      return describedRoute;
+    }
+    return entry == null ? null : entry.route();
+  }
+
+  /** Records the route that a leader has confirmed, or that a refusal has named. */
+  public void recordRoute(RangeId rangeId, Route route) {
+    entriesByRange.putValue(rangeId, new Entry(route, false));
+  }
+
   /** Returns the last known route, unless it has failed or its leader is not alive. */
-  public @Nullable Route findCachedRoute(RangeId rangeId) {
+  private @Nullable Route findCachedRoute(RangeId rangeId) {
     Entry entry = entriesByRange.findValue(rangeId);
     Member leader = entry == null ? null : membership.findMember(entry.route().getLeaderId());
     return entry != null
@@ -52,7 +68,7 @@ public final class RangeRouter {
   }
 
   /** Reports the route to try next, possibly inline. Its leader may be this broker. */
-  public void findRoute(RangeId rangeId, Consumer<Result<Route>> callback) {
+  void findRoute(RangeId rangeId, Consumer<Result<Route>> callback) {
     Route cachedRoute = findCachedRoute(rangeId);
     if (cachedRoute != null) {
       callback.accept(Result.ofValue(cachedRoute));
@@ -67,7 +83,7 @@ public final class RangeRouter {
                   ? Result.ofValue(entry.route())
                   : result;
           if (route.isSuccess()) {
-            entriesByRange.putValue(rangeId, new Entry(route.getValue(), false));
+            recordRoute(rangeId, route.getValue());
           } else {
             entriesByRange.removeValue(rangeId);
           }
@@ -79,7 +95,7 @@ public final class RangeRouter {
    * Records the failure of an attempt with {@code route}. Returns whether a newer route is known,
    * with which the next attempt need not wait.
    */
-  public boolean recordFailure(RangeId rangeId, Route route, Failure failure) {
+  boolean recordFailure(RangeId rangeId, Route route, Failure failure) {
     Entry entry = entriesByRange.findValue(rangeId);
     if (entry == null || entry.route().getEpoch() <= route.getEpoch()) {
       entry = new Entry(route, true);

@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the ranges of one data loop, whichever broker leads them. Callbacks may run inline. */
 public final class RemoteRanges {
@@ -69,6 +70,7 @@ public final class RemoteRanges {
    */
   public void openRange(
       RangeId rangeId,
+      @Nullable Route describedRoute,
       boolean isConsumerLocal,
       long offset,
       Consumer<Result<ReadableRange>> callback) {
@@ -78,6 +80,7 @@ public final class RemoteRanges {
             .setOffset(offset)
             .setAllowsFollower(isConsumerLocal)
             .build();
+    var _ = router.selectRoute(rangeId, describedRoute);
     router.followRoutes(
         rangeId,
         (route, done) -> {
@@ -102,7 +105,11 @@ public final class RemoteRanges {
 
   /** As {@link RangeReader#findOffset}. */
   public void findOffset(
-      RangeId rangeId, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+      RangeId rangeId,
+      @Nullable Route describedRoute,
+      long timestamp,
+      Consumer<Result<FindOffsetResponse>> callback) {
+    var _ = router.selectRoute(rangeId, describedRoute);
     router.followRoutes(
         rangeId,
         (route, done) -> findOffsetAtBroker(route.getLeaderId(), rangeId, timestamp, done),

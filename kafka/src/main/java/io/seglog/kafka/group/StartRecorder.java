@@ -28,19 +28,11 @@ import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells the coordinator where a KafkaJS member starts a partition without an offset. Such a member
- * has its own connection to its gateway. It lists the partition's end there only if OffsetFetch has
- * returned no offset and its policy is {@code latest}, and it starts at the result.
- *
- * <p>That holds for no other library: sarama lists both ends under either policy, and the others
- * list on a connection that names no group. Confined to the connection's loop.
+ * Tells the coordinator where a member starts a partition without an offset, if the member's
+ * library {@linkplain io.seglog.kafka.connection.ClientProfile#listsEndOnlyToReset reveals that}.
+ * Confined to the connection's loop.
  */
 public final class StartRecorder {
-  /** Without a software name, only KafkaJS 2 uses this pair. sarama sends version 3 with 5. */
-  private static final int KAFKAJS_MEMBERSHIP_VERSION = 3;
-
-  private static final int KAFKAJS_OFFSET_FETCH_VERSION = 4;
-
   private record Member(String group, String memberId) {}
 
   /** The partitions for which the last OffsetFetch had no offset. */
@@ -91,8 +83,7 @@ public final class StartRecorder {
 
   /** An admin client also lists ends after it has fetched a group's offsets, but is no member. */
   void recordMember(KafkaCall<?> call) {
-    if (call.getVersion() == KAFKAJS_MEMBERSHIP_VERSION
-        && call.getConnection().getProfile().usesGateway()) {
+    if (call.getConnection().getProfile().usesGateway()) {
       if (call.getRequest() instanceof SyncGroupRequest sync) {
         member = new Member(sync.data().groupId(), sync.data().memberId());
       } else if (call.getRequest() instanceof HeartbeatRequest heartbeat) {
@@ -104,7 +95,7 @@ public final class StartRecorder {
   /** The result may be called on any loop. */
   OffsetFetchHandler.Listener createFetchListener(
       KafkaCall<?> call, GroupService groups, EventLoop connectionLoop) {
-    Member sender = call.getVersion() == KAFKAJS_OFFSET_FETCH_VERSION ? member : null;
+    Member sender = call.getConnection().getProfile().listsEndOnlyToReset() ? member : null;
     return (group, partitionsByTopic, offsets) -> {
       if (sender != null && sender.group().equals(group)) {
         var fetch =

@@ -241,7 +241,7 @@ final class CatalogScan {
 
   /**
    * Returns false if the topic needs a lookup: only that makes the shard replace the dead leader of
-   * an idle range, and a shard leader of release 0.1 lists no routes.
+   * an idle range, and a page omits the routes beyond its limit.
    */
   private boolean addDescribedTopic(TopicSummary topic) {
     MetadataResponseTopic description = describeSummary(topic);

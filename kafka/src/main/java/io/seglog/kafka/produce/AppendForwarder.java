@@ -2,6 +2,7 @@ package io.seglog.kafka.produce;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.membership.Member;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -32,7 +33,7 @@ public final class AppendForwarder {
 
   private final AdapterContext context;
   private final LocalAppender localAppender;
-  private final ForwardRoutes routes;
+  private final KnownRoutes routes;
   private final SequenceAssigner sequenceAssigner;
   private final Map<RangeId, RetryQueue> queuesByRange = new HashMap<>();
 
@@ -41,7 +42,7 @@ public final class AppendForwarder {
 
   private long nextLogNanos;
 
-  AppendForwarder(AdapterContext context, LocalAppender localAppender, ForwardRoutes routes) {
+  AppendForwarder(AdapterContext context, LocalAppender localAppender, KnownRoutes routes) {
     this.routes = routes;
     this.localAppender = localAppender;
     sequenceAssigner = new SequenceAssigner(context.getEnvironment().random());
@@ -81,7 +82,7 @@ public final class AppendForwarder {
     return localAppender;
   }
 
-  ForwardRoutes getRoutes() {
+  KnownRoutes getRoutes() {
     return routes;
   }
 

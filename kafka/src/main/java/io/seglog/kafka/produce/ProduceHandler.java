@@ -1,6 +1,7 @@
 package io.seglog.kafka.produce;
 
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
@@ -25,7 +26,7 @@ public final class ProduceHandler {
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final TopicDirectory directory;
-  private final ForwardRoutes routes;
+  private final KnownRoutes routes;
   private final RedirectedBatches redirectedBatches;
   private final FailedSends failedSends;
 
@@ -40,7 +41,7 @@ public final class ProduceHandler {
   public ProduceHandler(
       AdapterContext context,
       TopicDirectory directory,
-      ForwardRoutes routes,
+      KnownRoutes routes,
       RedirectedBatches redirectedBatches,
       FailedSends failedSends,
       IntFunction<LoopAppenders> appendersByLoop) {
