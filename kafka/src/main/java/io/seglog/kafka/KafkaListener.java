@@ -153,6 +153,11 @@ public final class KafkaListener {
     queryDrains((drain, done) -> done.accept(drain.checkBacklog(liftsQuota)), callback);
   }
 
+  /** See {@link io.seglog.kafka.gateway.LinkMonitor}. Control loop only. */
+  public boolean hasCutLink() {
+    return broker.links().hasCutLink();
+  }
+
   /** Binds the listener's socket. Call it on the control loop. */
   public void listen(Network network, Address address) throws IOException {
     socket = network.listen(address, this::acceptConnection);

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -78,7 +79,7 @@ public final class BrokerRelay {
     Member relay = mayRelay ? findRelay(target.brokerId()) : null;
     BiConsumer<Result<R>, ByteBuf> onResult =
         (result, attachment) -> {
-          if (mayRelay && isLinkFailure(result)) {
+          if (mayRelay && result.isFailure() && Failures.isLinkFailure(result.getFailure())) {
             if (relay != null) {
               relayIdsByTarget.remove(target.brokerId(), relay.getBrokerId());
             }
@@ -93,13 +94,6 @@ public final class BrokerRelay {
       probeLink(target);
       callThroughRelay(relay.info(), target, method, request, timeoutNanos, onResult);
     }
-  }
-
-  private static boolean isLinkFailure(Result<?> result) {
-    return result.hasErrorCode(ErrorCode.TIMEOUT)
-        || result.hasErrorCode(ErrorCode.OUTCOME_UNKNOWN)
-        || result.hasErrorCode(ErrorCode.UNREACHABLE)
-        || result.hasErrorCode(ErrorCode.CONNECTION_REFUSED);
   }
 
   private @Nullable Member findRelay(int targetId) {

@@ -30,6 +30,7 @@ public record Member(
         && first.getHistoryLimitBytes() == second.getHistoryLimitBytes()
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getUnconnectable() == second.getUnconnectable()
+        && first.getHasCutLink() == second.getHasCutLink()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
   }

@@ -31,6 +31,13 @@ public final class Failures {
     return failure.getCode() == ErrorCode.TIMEOUT || failure.getCode() == ErrorCode.OUTCOME_UNKNOWN;
   }
 
+  /** Returns whether a call has failed because of its connection, and not by an answer. */
+  public static boolean isLinkFailure(Failure failure) {
+    return isOutcomeUnknown(failure)
+        || failure.getCode() == ErrorCode.UNREACHABLE
+        || failure.getCode() == ErrorCode.CONNECTION_REFUSED;
+  }
+
   public static String formatFailure(Failure failure) {
     return failure.getCode() + ": " + failure.getMessage();
   }

@@ -3,6 +3,7 @@ package io.seglog.server;
 import io.seglog.kafka.KafkaListener;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.gateway.LinkMonitor;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -239,11 +240,12 @@ final class BrokerStartup {
 
   private static KafkaListener createKafkaListener(
       BrokerContext context, ControlLoop control, List<DataLoop> loops, ConnectionLimiter limiter) {
+    var links = new LinkMonitor(control.rpc(), control.membership());
     List<RangeServices> dataLoops =
         loops.stream()
             .map(loop ->
                 new RangeServices(
-                    loop.context(), loop.replication().getRangeLeaders(), loop.reader()))
+                    loop.context(), loop.replication().getRangeLeaders(), loop.reader(), links))
             .toList();
     return new KafkaListener(
         new BrokerServices(
@@ -252,6 +254,7 @@ final class BrokerStartup {
             control.membership().getShardMap(),
             control.environment().eventLoop(),
             control.rpc(),
+            links,
             control.groups(),
             context.requestMemory(),
             context.security()),

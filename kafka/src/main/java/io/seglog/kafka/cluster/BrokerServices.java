@@ -1,6 +1,7 @@
 package io.seglog.kafka.cluster;
 
 import io.seglog.groups.GroupService;
+import io.seglog.kafka.gateway.LinkMonitor;
 import io.seglog.membership.ShardMap;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.MemoryBudget;
@@ -21,6 +22,7 @@ public record BrokerServices(
     ShardMap shardMap,
     EventLoop controlLoop,
     RpcNode controlRpc,
+    LinkMonitor links,
     GroupService groups,
     MemoryBudget requestMemory,
     @Nullable BrokerSecurity security) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.kafka.gateway.RangeRouter;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.ArrayList;
@@ -42,13 +43,20 @@ public final class KnownRoutes {
     return inlineHints.isEmpty() ? null : inlineHints.getFirst();
   }
 
+  /**
+   * As {@link #findHintedTopic}, if the shard is down and this loop has never described the topic.
+   */
+  public @Nullable TopicInfo findOutageHint(TopicSelector topic) {
+    return directory.findCachedTopic(topic.name()) == null
+            && directory.getShardMonitor().checkUnavailable(TopicNames.hashName(topic.name()))
+        ? findHintedTopic(topic)
+        : null;
+  }
+
   /** Returns the route in this loop's last description of {@code topic}. */
   public @Nullable Route findDescribedRoute(TopicSelector topic, RangeId rangeId) {
-    TopicInfo info = directory.findCachedTopic(topic.name());
-    if (info == null
-        && directory.getShardMonitor().checkUnavailable(rangeId.getTopicId().getNameHash())) {
-      info = findHintedTopic(topic);
-    }
+    TopicInfo cached = directory.findCachedTopic(topic.name());
+    TopicInfo info = cached == null ? findOutageHint(topic) : cached;
     return info == null ? null : findRoute(info, rangeId);
   }
 

@@ -1,6 +1,7 @@
 package io.seglog.kafka.cluster;
 
 import io.seglog.kafka.connection.KafkaSettings;
+import io.seglog.kafka.gateway.LinkMonitor;
 import io.seglog.kafka.gateway.RemoteRanges;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeLeaders;
@@ -14,13 +15,14 @@ public record RangeServices(
     RangeReader reader,
     ReadMemory readMemory,
     RemoteRanges remoteRanges) {
-  public RangeServices(DataLoopContext context, RangeLeaders leaders, RangeReader reader) {
+  public RangeServices(
+      DataLoopContext context, RangeLeaders leaders, RangeReader reader, LinkMonitor links) {
     this(
         context,
         leaders,
         reader,
         new ReadMemory(getLoopMemoryBytes(context)),
-        new RemoteRanges(context, leaders, reader, getLoopMemoryBytes(context)));
+        new RemoteRanges(context, leaders, reader, links, getLoopMemoryBytes(context)));
   }
 
   /** Returns one loop's share of {@link KafkaSettings#MEMORY_BYTES}. */

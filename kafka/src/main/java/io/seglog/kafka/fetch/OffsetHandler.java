@@ -14,15 +14,18 @@ import io.seglog.kafka.group.StartRecorder;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentPage;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.FanOut;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -170,21 +173,30 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
         callback);
   }
 
+  /**
+   * An unknown library may repeat a refused search here, so the broker forwards it to the leader.
+   */
   private void findOffset(
       TopicSelector topic,
       ListOffsetsPartition request,
       ClientProfile profile,
       Consumer<Result<FindOffsetResponse>> callback) {
-    directory.readTopic(
-        topic,
+    boolean forwards = !profile.handlesAllRetries();
+    BiConsumer<TopicId, Consumer<Result<FindOffsetResponse>>> search =
         (topicId, done) ->
             new OffsetSearch(done)
                 .startSearch(
                     topic,
                     topicId.getRangeId(request.partitionIndex()),
                     request.timestamp(),
-                    !profile.handlesAllRetries()),
-        callback);
+                    forwards);
+    TopicInfo hint =
+        forwards && directory.isKnownAllowed(topic) ? routes.findOutageHint(topic) : null;
+    if (hint == null) {
+      directory.readTopic(topic, search, callback);
+    } else {
+      search.accept(TopicId.fromKey(hint.getTopicId()), callback);
+    }
   }
 
   /** Reports the answer of the range's loop, or fails earlier if the range's shard is down. */

@@ -16,11 +16,6 @@ import java.util.List;
  * on brokers agreeing. Thread-safe.
  */
 public record GatewaySelector(Membership membership, String clientHost, String clientId) {
-  private static final Comparator<Member> FITNESS_ORDER =
-      Comparator.comparing((Member member) -> !member.isDead())
-          .thenComparing(member -> member.state() == BrokerState.ACTIVE)
-          .thenComparing(member -> member.liveness() == Liveness.ALIVE);
-
   public Member selectGateway() {
     return selectGateway(membership.listMembers(), clientHost, clientId);
   }
@@ -31,15 +26,32 @@ public record GatewaySelector(Membership membership, String clientHost, String c
    */
   public boolean shouldReleaseClient() {
     Member localMember = membership.getLocalMember();
-    return localMember.state() != BrokerState.ACTIVE
-        && FITNESS_ORDER.compare(selectGateway(), localMember) > 0;
+    return (localMember.state() != BrokerState.ACTIVE || localMember.load().getHasCutLink())
+        && createFitnessOrder(membership.listMembers()).compare(selectGateway(), localMember) > 0;
   }
 
   static Member selectGateway(List<Member> members, String clientHost, String clientId) {
     long clientHash = Hashes.mixBits(TopicNames.hashName(clientHost + ' ' + clientId));
     return Collections.max(
         members,
-        FITNESS_ORDER.thenComparingLong(
-            member -> Hashes.computeRendezvousScore(clientHash, member.getBrokerId())));
+        createFitnessOrder(members)
+            .thenComparingLong(
+                member -> Hashes.computeRendezvousScore(clientHash, member.getBrokerId())));
+  }
+
+  /**
+   * Cut links count only while a third of the brokers have none. If nobody reaches one broker, that
+   * would otherwise get all clients.
+   */
+  private static Comparator<Member> createFitnessOrder(List<Member> members) {
+    List<Member> liveMembers = members.stream().filter(member -> !member.isDead()).toList();
+    boolean avoidsCutLinks =
+        3 * liveMembers.stream().filter(member -> !member.load().getHasCutLink()).count()
+            >= liveMembers.size();
+    return Comparator.comparing((Member member) -> !member.isDead())
+        .thenComparing(member -> !member.load().getUnconnectable())
+        .thenComparing(member -> member.state() == BrokerState.ACTIVE)
+        .thenComparing(member -> member.liveness() == Liveness.ALIVE)
+        .thenComparing(member -> !(avoidsCutLinks && member.load().getHasCutLink()));
   }
 }

@@ -1,7 +1,6 @@
 package io.seglog.kafka.gateway;
 
 import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -13,6 +12,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +25,16 @@ public final class RangeRouter {
   /** {@code hasFailed} is set if the last attempt with the route has failed. */
   private record Entry(Route route, boolean hasFailed) {}
 
-  private final Membership membership;
+  private final IntFunction<@Nullable Member> memberFinder;
   private final BiConsumer<RangeId, Consumer<Result<Route>>> routeLoader;
   private final LruCache<RangeId, Entry> entriesByRange;
 
   RangeRouter(
       Environment environment,
-      Membership membership,
+      IntFunction<@Nullable Member> memberFinder,
       long maxSizeBytes,
       BiConsumer<RangeId, Consumer<Result<Route>>> routeLoader) {
-    this.membership = membership;
+    this.memberFinder = memberFinder;
     this.routeLoader = routeLoader;
     entriesByRange = new LruCache<>(environment, maxSizeBytes, _ -> BYTES_PER_ROUTE);
   }
@@ -58,7 +58,7 @@ public final class RangeRouter {
   /** Returns the last known route, unless it has failed or its leader is not alive. */
   private @Nullable Route findCachedRoute(RangeId rangeId) {
     Entry entry = entriesByRange.findValue(rangeId);
-    Member leader = entry == null ? null : membership.findMember(entry.route().getLeaderId());
+    Member leader = entry == null ? null : memberFinder.apply(entry.route().getLeaderId());
     return entry != null
             && !entry.hasFailed()
             && leader != null
@@ -135,7 +135,7 @@ public final class RangeRouter {
 
   /** Returns the broker with {@code brokerId}, or fails if no attempt could reach it. */
   Result<Member> findLiveBroker(int brokerId) {
-    Member member = membership.findMember(brokerId);
+    Member member = memberFinder.apply(brokerId);
     return member == null || member.isDead()
         ? Result.ofFailure(ErrorCode.UNREACHABLE, "brokerId=" + brokerId + " is not live")
         : Result.ofValue(member);

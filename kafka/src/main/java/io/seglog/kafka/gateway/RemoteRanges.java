@@ -30,20 +30,29 @@ public final class RemoteRanges {
   private final DataLoopContext context;
   private final RangeLeaders leaders;
   private final RangeReader reader;
+  private final LinkMonitor links;
   private final long maxSizeBytes;
   private final RangeRouter router;
   private final Map<Endpoint, WatchLink> linksByEndpoint = new HashMap<>();
 
   /** {@code maxSizeBytes} bounds the watches of other gateways, and a quarter of it the routes. */
   public RemoteRanges(
-      DataLoopContext context, RangeLeaders leaders, RangeReader reader, long maxSizeBytes) {
+      DataLoopContext context,
+      RangeLeaders leaders,
+      RangeReader reader,
+      LinkMonitor links,
+      long maxSizeBytes) {
+    this.links = links;
     this.context = context;
     this.leaders = leaders;
     this.reader = reader;
     this.maxSizeBytes = maxSizeBytes;
     router =
         new RangeRouter(
-            context.environment(), context.membership(), maxSizeBytes / 4, this::loadRoute);
+            context.environment(),
+            context.membership()::findMember,
+            maxSizeBytes / 4,
+            this::loadRoute);
   }
 
   /** Registers both sides of the watch protocol. Call it on the loop. */
@@ -174,7 +183,10 @@ public final class RemoteRanges {
   /** The pooled channel would queue forwarded appends and fences behind the batches of reads. */
   private WatchLink openLink(Endpoint endpoint) {
     RpcChannel channel = context.rpc().openChannel(endpoint);
-    channel.addCloseListener(_ -> linksByEndpoint.remove(endpoint));
+    channel.addCloseListener(cause -> {
+      linksByEndpoint.remove(endpoint);
+      links.reportFailure(endpoint.brokerId(), cause);
+    });
     return getLink(channel);
   }
 

@@ -234,6 +234,7 @@ final class GroupForwarder {
             result -> {
               if (result.isFailure()) {
                 tickets.recordUnansweredRequest();
+                broker.links().reportFailure(coordinator.getBrokerId(), result.getFailure());
                 callback.accept(Result.ofFailure(result.getFailure()));
               } else if (result.getValue().hasCurrentTicket()) {
                 tickets.recordClock(

@@ -143,6 +143,11 @@ public final class AppendForwarder {
             request,
             batch,
             TIMEOUT_NANOS,
-            (result, _) -> callback.accept(result));
+            (result, _) -> {
+              if (result.isFailure()) {
+                context.broker().links().reportFailure(leaderId, result.getFailure());
+              }
+              callback.accept(result);
+            });
   }
 }

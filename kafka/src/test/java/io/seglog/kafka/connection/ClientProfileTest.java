@@ -2,6 +2,7 @@ package io.seglog.kafka.connection;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -43,6 +44,31 @@ class ClientProfileTest {
       assertThat(profile.getLibrary()).isEqualTo(expectedLibrary);
       assertThat(profile.usesGateway()).isEqualTo(expectsGateway);
     }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "KafkaJS after a sync, SYNC_GROUP, 3, OFFSET_FETCH, 4, true",
+    "KafkaJS after a reconnect, HEARTBEAT, 3, OFFSET_FETCH, 4, true",
+    "KafkaJS at a commit, METADATA, 6, OFFSET_COMMIT, 5, true",
+    "the admin client of KafkaJS, METADATA, 6, OFFSET_FETCH, 4, false",
+    "sarama with Version 2.0, SYNC_GROUP, 2, OFFSET_FETCH, 4, false",
+    "sarama with Version 2.3, SYNC_GROUP, 3, OFFSET_FETCH, 5, false",
+    "kafka-python 2.0, SYNC_GROUP, 1, OFFSET_COMMIT, 2, false"
+  })
+  void identifiesKafkaJsMemberByRequestVersions(
+      String description,
+      ApiKeys earlierKey,
+      short earlierVersion,
+      ApiKeys key,
+      short version,
+      boolean isKafkaJs) {
+    ClientProfile profile =
+        ClientProfile.DEFAULT.refineByRequest(
+            new RequestHeader(key, version, description, 1), Map.of(earlierKey, earlierVersion));
+
+    assertThat(profile.listsEndOnlyToReset()).isEqualTo(isKafkaJs);
+    assertThat(profile.usesGateway()).isTrue();
   }
 
   @Test
