@@ -125,6 +125,14 @@ final class CatalogScaleTest {
 
   @Test
   void countsDeletedReplicasUntilTheirNumberForcesCheckpoint() {
+    // The deletions fill no log file, which would also lead to a checkpoint.
+    fixture.closeStore();
+    fixture.settings =
+        fixture
+            .settings
+            .withValue(StorageSettings.FILE_BYTES, "16MiB")
+            .withValue(StorageSettings.CACHE_BYTES, "8MiB");
+    fixture.openStore();
     fixture.appendRounds(1, SEGMENT_COUNT, 10);
     fixture.simulator.runFor(Duration.ofMinutes(1));
 
