@@ -19,4 +19,4 @@ behind the waiting one.
 **Cost:** One principal's requests pause at five eighths of the budget. Waiting batches may take a quarter of it instead of half. Native requests have no account.
 
 **Test:** `RequestBackpressureTest.releasesEntriesOfWaitingFetch`, `leavesMemoryBesideRequestsBehindWaitingFetches` and `describesTopicWhileBudgetIsFull` fail
-without the fix. `MemoryAccountLimitTest` covers the accounts. The original reproduction passes.
+without the fix. `MemoryBudgetTest` covers the accounts. The original reproduction passes.

@@ -9,6 +9,7 @@ import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.ClassicLeaveRequest;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.memory.MemoryAccount;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

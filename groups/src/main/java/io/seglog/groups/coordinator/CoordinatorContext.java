@@ -3,14 +3,17 @@ package io.seglog.groups.coordinator;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.store.GroupShards;
 import io.seglog.metadata.offsets.OffsetSession;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.MembershipVersion;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.MemoryAccount;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
 import java.util.concurrent.TimeUnit;
@@ -41,11 +44,17 @@ record CoordinatorContext(
     LongAdder failedGroupCount,
     LongAdder withheldTopicCount) {
 
+  static final Failure MEMORY_EXHAUSTED =
+      Failures.createOverloaded("the coordinator's groups would exceed group.memory.bytes", 1000);
+
   static CoordinatorContext createContext(
       ShardAccess shards, CoordinatorLocator locator, Settings settings) {
     Metrics metrics = shards.environment().metrics();
-    var memory = new MemoryAccount(settings.getValue(GroupSettings.MEMORY_BYTES));
-    shards.environment().memory().addSource(MemoryKind.GROUPS, memory::getTotalBytes);
+    MemoryAccount memory =
+        shards
+            .environment()
+            .memory()
+            .openAccount(MemoryKind.GROUPS, settings.getValue(GroupSettings.MEMORY_BYTES));
     Clock clock = shards.environment().clock();
     var brokerChangeNanos = new AtomicLong(clock.getNanoTime());
     locator

@@ -3,6 +3,7 @@ package io.seglog.groups.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.protocol.message.MemberSnapshot;
+import io.seglog.runtime.memory.MemoryAccount;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -209,7 +210,7 @@ final class GroupMembers {
             - getSubscription(memberId).sizeBytes()
             + group.getTopics().estimateGrowthBytes(subscription.topics());
     // Clients repeat a retryable refusal without telling the application.
-    if (group.getMemory().exceedsGroupLimit(growthBytes)
+    if (group.getMemory().exceedsChildLimit(growthBytes)
         || group.getTopics().isAnyOversized(subscription.topics())) {
       throw Errors.GROUP_MAX_SIZE_REACHED.exception(
           "a subscription with topicCount=%d exceeds the coordinator's group.memory.bytes"

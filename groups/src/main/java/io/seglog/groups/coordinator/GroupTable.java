@@ -173,7 +173,7 @@ final class GroupTable {
   private Result<Empty> checkCapacity() {
     return context.memory().hasCapacity(HostedGroup.BASE_SIZE_BYTES)
         ? checkLibrary()
-        : Result.ofFailure(MemoryAccount.EXHAUSTED);
+        : Result.ofFailure(CoordinatorContext.MEMORY_EXHAUSTED);
   }
 
   private void checkClaim(HostedGroup group, Consumer<Result<Optional<HostedGroup>>> callback) {

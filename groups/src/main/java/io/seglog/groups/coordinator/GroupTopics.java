@@ -161,7 +161,7 @@ final class GroupTopics {
             .map(topicsByName::get)
             .mapToLong(topic -> topic == null ? 0 : topic.getResolver().getMissingBytes())
             .sum();
-    return group.getMemory().exceedsGroupLimit(missingBytes);
+    return group.getMemory().exceedsChildLimit(missingBytes);
   }
 
   boolean wasAnySessionValidAt(long nanoTime) {
@@ -402,7 +402,7 @@ final class GroupTopics {
     if (group.getMemory().hasCapacity(growthBytes)) {
       newTopics.forEach(
           (name, rangeCount) -> trackTopic(name).getResolver().reserveMemory(rangeCount));
-    } else if (group.getMemory().exceedsGroupLimit(growthBytes)) {
+    } else if (group.getMemory().exceedsChildLimit(growthBytes)) {
       oversizedPatterns.add(pattern);
     } else {
       context.withheldTopicCount().add(newTopics.size());
@@ -411,7 +411,7 @@ final class GroupTopics {
           newTopics.size(),
           Failures.quoteText(pattern),
           Failures.quoteText(group.getName()),
-          Failures.formatFailure(MemoryAccount.EXHAUSTED));
+          Failures.formatFailure(CoordinatorContext.MEMORY_EXHAUSTED));
     }
     rangeCountsByName.keySet().stream().filter(topicsByName::containsKey).forEach(names::add);
   }

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.GroupHeader;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.CoalescedTask;
+import io.seglog.runtime.memory.MemoryAccount;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -186,7 +187,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
 
   void checkCapacity(long growthBytes) {
     if (!memory.hasCapacity(growthBytes)) {
-      throw GroupErrors.toException(MemoryAccount.EXHAUSTED);
+      throw GroupErrors.toException(CoordinatorContext.MEMORY_EXHAUSTED);
     }
   }
 

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.memory.MemoryAccount;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -80,7 +81,7 @@ final class TopicResolver {
   /** Returns 0 unless the last lookup failed for lack of memory. */
   long getMissingBytes() {
     return state instanceof TopicState.Unavailable unavailable
-            && unavailable.cause().equals(MemoryAccount.EXHAUSTED)
+            && unavailable.cause().equals(CoordinatorContext.MEMORY_EXHAUSTED)
         ? missingBytes
         : 0;
   }
@@ -151,7 +152,7 @@ final class TopicResolver {
         new AssignableTopic(name, TopicId.fromKey(info.getTopicId()), info.getRoutesCount());
     missingBytes = estimateSizeBytes(topic.partitionCount()) - memory.getTotalBytes();
     if (!memory.hasCapacity(missingBytes)) {
-      completeRefresh(Result.ofFailure(MemoryAccount.EXHAUSTED));
+      completeRefresh(Result.ofFailure(CoordinatorContext.MEMORY_EXHAUSTED));
       return;
     }
     reserveMemory(topic.partitionCount());

@@ -67,6 +67,6 @@ sealed interface TopicState {
   default boolean isShardUnavailable() {
     return this instanceof Unavailable unavailable
         && Failures.isRetryable(unavailable.cause())
-        && !unavailable.cause().equals(MemoryAccount.EXHAUSTED);
+        && !unavailable.cause().equals(CoordinatorContext.MEMORY_EXHAUSTED);
   }
 }

@@ -73,7 +73,7 @@ class AssignmentGateTest {
         case "open" -> applyLookup(Result.ofValue(shard.openTopic()));
         case "outage" -> applyLookup(Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, step));
         case "absent" -> applyLookup(Result.ofFailure(ErrorCode.UNKNOWN_TOPIC, step));
-        case "exhausted" -> applyLookup(Result.ofFailure(MemoryAccount.EXHAUSTED));
+        case "exhausted" -> applyLookup(Result.ofFailure(CoordinatorContext.MEMORY_EXHAUSTED));
         case "restore" -> gate.restoreTopic(shard.openTopic().topic(), state);
         case "refusal" -> gate.requireRebalance();
         case "assigned" -> gate.recordGrowthCheck(true);

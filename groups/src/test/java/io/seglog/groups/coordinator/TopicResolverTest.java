@@ -6,6 +6,10 @@ import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicKey;
+import io.seglog.runtime.memory.MemoryAccount;
+import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.memory.MemoryTree;
+import io.seglog.runtime.metrics.Metrics;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class TopicResolverTest implements TopicResolver.Owner {
   private final LocalShard shard = new LocalShard();
-  private final MemoryAccount memory = new MemoryAccount(1 << 20);
+  private final MemoryAccount memory =
+      new MemoryTree(new Metrics()).openAccount(MemoryKind.GROUPS, 1 << 20);
   private final TopicResolver resolver =
       new TopicResolver(shard.environment.eventLoop(), shard, LocalShard.TOPIC, memory, this);
   private int sessionCount;

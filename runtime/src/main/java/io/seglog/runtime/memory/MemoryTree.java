@@ -84,6 +84,16 @@ public final class MemoryTree {
     getNode(kind).sources.add(unitCount);
   }
 
+  /**
+   * Returns the root of a hierarchy of accounts that count as {@code kind}, which has bytes as
+   * units.
+   */
+  public MemoryAccount openAccount(MemoryKind kind, long limitBytes) {
+    var account = new MemoryAccount(limitBytes);
+    addSource(kind, account::getTotalBytes);
+    return account;
+  }
+
   /** Counts a cache that lives as long as the process, and limits it at each sample. */
   public void addCache(Cache cache) {
     caches.add(cache);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class MemoryAccountLimitTest {
+class MemoryBudgetTest {
   private final MemoryBudget budget = new MemoryBudget(100);
 
   @Test
