@@ -79,6 +79,7 @@ public final class KafkaListener {
             localAppenders[loop.context().loopIndex()] = localAppender;
             localAppender.registerReceiver();
             redirectedBatches.registerReceiver(loop);
+            failedSends.registerReceiver(loop);
             loop.remoteRanges().registerHandlers();
           });
     }

@@ -78,6 +78,7 @@ public enum MessageType {
   ANNOUNCE_REDIRECT(177),
   FORWARD_APPEND(178),
   // 179 was SUSPEND_HEARTBEATS. Its senders continue their heartbeats when it is refused.
+  ANNOUNCE_RETRIED_SEND(183),
   PUBLISH_OFFSETS(185),
 
   // Gateways of Kafka clients.

@@ -90,6 +90,11 @@ public final class KnownRoutes {
     }
   }
 
+  /** Returns whether this loop knows that the shard of {@code rangeId} does not answer. */
+  public boolean isShardUnavailable(RangeId rangeId) {
+    return directory.getShardMonitor().checkUnavailable(rangeId.getTopicId().getNameHash());
+  }
+
   private static @Nullable Route findRoute(TopicInfo topic, RangeId rangeId) {
     return rangeId.index() >= 0
             && rangeId.index() < topic.getRoutesCount()

@@ -69,9 +69,9 @@ final class AppendGroup implements KafkaAppendListener {
     return profile.usesGateway();
   }
 
-  /** See {@link PendingProduce#isAbandoned}. */
-  boolean isAbandoned() {
-    return produce.isAbandoned();
+  /** Returns whether the client has lost its connection, or was told of the shard's outage. */
+  boolean isAbandoned(int tag) {
+    return produce.isAbandoned() || (produce.awaitsShard() && !mayAwaitSegment(tag));
   }
 
   TopicSelector getTopic(int tag) {

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  * Identifies the keys, values and headers of a batch. It omits the timestamps, because KafkaJS
  * assigns new ones to each attempt.
  *
- * @param recordHashSum a sum with one term for each record, for {@link SendDigest}
+ * @param recordHashSum a sum with one term for each record, for {@link SendDigests}
  */
 record BatchDigest(int recordCount, ByteString sha256, long recordHashSum) {
   static BatchDigest computeDigest(BatchView batch) {

@@ -1,7 +1,9 @@
 package io.seglog.kafka.produce;
 
+import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.ForwardAppend.Repetition;
+import io.seglog.protocol.message.RetriedSend;
 import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.memory.MemoryTree;
 
@@ -20,7 +22,11 @@ public final class FailedSends {
 
   private final LruCache<Key, FailedBatch> batchesByKey;
 
-  private record SendKey(long producerId, long recordsHash) {}
+  private record SendKey(long producerId, long recordsHash) {
+    SendKey(RetriedSend send) {
+      this(send.getProducerId(), send.getRecordsHash());
+    }
+  }
 
   private final LruCache<SendKey, Long> layoutHashesBySend;
 
@@ -33,10 +39,17 @@ public final class FailedSends {
             memory, LruCache.createLockedExecutor(this), MEMORY_BYTES, _ -> BYTES_PER_BATCH);
   }
 
-  /** Records a request that its producer will retry, although some batches may be stored. */
-  synchronized void recordRetriedSend(SendDigest send) {
-    layoutHashesBySend.putValue(
-        new SendKey(send.producerId(), send.recordsHash()), send.layoutHash());
+  /** Serves the notices that other gateways send to {@code loop}. Call it on that loop. */
+  public void registerReceiver(RangeServices loop) {
+    loop.context().rpc().registerNotice(RetriedSendAnnouncer.METHOD, this::recordRetriedSend);
+  }
+
+  synchronized boolean awaitsRetry(RetriedSend send) {
+    return layoutHashesBySend.findValue(new SendKey(send)) != null;
+  }
+
+  synchronized void recordRetriedSend(RetriedSend send) {
+    layoutHashesBySend.putValue(new SendKey(send), send.getLayoutHash());
   }
 
   /**
@@ -44,11 +57,11 @@ public final class FailedSends {
    * leaders cannot recognize them. KafkaJS partitions records without a key anew for each attempt.
    * It matches each recorded request once, because the refusal ends the send.
    */
-  synchronized boolean checkRepartitioned(SendDigest send) {
-    var key = new SendKey(send.producerId(), send.recordsHash());
+  synchronized boolean checkRepartitioned(RetriedSend send) {
+    var key = new SendKey(send);
     Long layoutHash = layoutHashesBySend.findValue(key);
     layoutHashesBySend.removeValue(key);
-    return layoutHash != null && layoutHash != send.layoutHash();
+    return layoutHash != null && layoutHash != send.getLayoutHash();
   }
 
   /** Only one batch follows each failure. A further one may be a retry of that batch. */

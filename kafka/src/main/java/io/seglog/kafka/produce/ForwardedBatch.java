@@ -32,7 +32,7 @@ final class ForwardedBatch implements KafkaAppendListener {
     this.backlog = backlog;
   }
 
-  /** The leader applies the writer and the order of {@code options}, and allows gaps. */
+  /** The leader applies the writer, the order and the wait of {@code options}, and allows gaps. */
   static ForwardAppend.Builder createRequest(
       RangeId rangeId, AppendOptions options, @Nullable DuplicateCheck check) {
     RangeKey key = rangeId.toKey();
@@ -42,6 +42,7 @@ final class ForwardedBatch implements KafkaAppendListener {
             .setTopicLow(key.getTopicLow())
             .setIndex(key.getIndex())
             .setWriterKey(options.writerKey())
+            .setSkipsSegmentWait(!options.awaitsSegment())
             .setOrder(ForwardAppend.Order.valueOf(options.order().name()));
     return switch (check) {
       case null -> request;
@@ -74,7 +75,8 @@ final class ForwardedBatch implements KafkaAppendListener {
         rangeId,
         batch,
         AppendOptions.ofWriter(request.getWriterKey(), /* isClientNearby= */ false)
-            .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW),
+            .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW)
+            .withSegmentWait(!request.getSkipsSegmentWait()),
         readDuplicateCheck(request, batch),
         new ForwardedBatch(call, backlog),
         /* tag= */ 0);

@@ -13,6 +13,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RetriedSend;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,7 +60,7 @@ final class PendingProduce {
   private final long notBeforeNanos;
   private int maxBatchBytes;
   private long producerId = BatchView.NO_PRODUCER_ID;
-  private @Nullable SendDigest digest;
+  private @Nullable RetriedSend digest;
   private boolean outageProbed;
 
   PendingProduce(
@@ -151,7 +152,7 @@ final class PendingProduce {
       return CONNECTION_CLOSING;
     }
     if (producerId != BatchView.NO_PRODUCER_ID) {
-      digest = SendDigest.computeDigest(producerId, appends);
+      digest = SendDigests.computeDigest(producerId, appends);
     }
     return digest != null && responder.getFailedSends().checkRepartitioned(digest)
         ? EpochGuard.POSSIBLE_DUPLICATE
@@ -161,7 +162,7 @@ final class PendingProduce {
   /**
    * KafkaJS acts on the first error of a response, and rewinds the sequences of all its batches.
    */
-  void recordSendResult(FailedSends failedSends) {
+  void recordSendResult(FailedSends failedSends, RetriedSendAnnouncer announcer) {
     Errors error =
         appends.stream()
             .map(append -> Errors.forCode(append.getResponse().errorCode()))
@@ -170,7 +171,7 @@ final class PendingProduce {
             .orElse(Errors.NONE);
     if (call.isAbandoned() || error.exception() instanceof RetriableException) {
       if (digest != null && appends.stream().anyMatch(append -> append.getRangeId() != null)) {
-        failedSends.recordRetriedSend(digest);
+        announcer.addSend(digest, context.createGatewaySelector(call));
       }
     } else if (error != Errors.NONE) {
       appends.forEach(append -> append.recordFailedSend(failedSends));

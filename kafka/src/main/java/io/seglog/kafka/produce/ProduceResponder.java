@@ -64,6 +64,7 @@ final class ProduceResponder {
   private final ArrayDeque<PendingProduce> produces = new ArrayDeque<>();
   private final LruCache<TrackerKey, SequenceTracker> trackersByKey;
   private final FailedSends failedSends;
+  private final RetriedSendAnnouncer retriedSends;
   private final long connectionNumber;
   private final CoalescedTask pacedResponseTask;
   private final ShardOutageProbe outageProbe;
@@ -110,6 +111,7 @@ final class ProduceResponder {
     this.appendersByLoop = appendersByLoop;
     this.trackersByKey = trackersByKey;
     this.failedSends = failedSends;
+    retriedSends = new RetriedSendAnnouncer(context, failedSends);
     this.connectionNumber = connectionNumber;
     this.context = context;
     this.directory = directory;
@@ -365,7 +367,7 @@ final class ProduceResponder {
       describeResult(append, hints);
     }
     if (produce.mayReuseSequences()) {
-      produce.recordSendResult(failedSends);
+      produce.recordSendResult(failedSends, retriedSends);
     }
     if (call.getRequest().acks() != 0) {
       hints

@@ -377,9 +377,9 @@ final class RetryQueue {
           result -> handleResponse(route, result));
     }
 
-    /** The client sends the batch again elsewhere, and this copy could follow its later records. */
+    /** The client sends the batch again, and this copy could follow its later records. */
     void dropIfAbandoned() {
-      if (group != null && group.isAbandoned()) {
+      if (group != null && group.isAbandoned(tag)) {
         leaveQueue();
         reportFailure(PendingProduce.CONNECTION_CLOSING);
       }
@@ -414,14 +414,23 @@ final class RetryQueue {
     private AppendOptions createOptions() {
       BatchOrder order =
           skipsGap || assignment != null ? BatchOrder.OLDEST : initialOptions.order();
-      return initialOptions.withOrder(order, GapPolicy.ALLOW).withSegmentWait(mayAwaitSegment());
+      // In a leader's queue, a batch would outlast its error, and be stored beside each retry.
+      boolean awaitsSegment =
+          mayAwaitSegment()
+              && !(group != null
+                  && group.expectsResponse()
+                  && forwarder.getRoutes().isShardUnavailable(rangeId));
+      return initialOptions.withOrder(order, GapPolicy.ALLOW).withSegmentWait(awaitsSegment);
     }
 
     private ForwardAppend createRequest() {
       ForwardAppend.Builder request =
           ForwardedBatch.createRequest(rangeId, createOptions(), duplicateCheck);
       if (group != null && !group.expectsResponse()) {
-        request.setMaxAgeNanos(context.getNanoTime() - group.getNotBeforeNanos());
+        // The leader may reach the shard, and the producer would not send the batch again.
+        request
+            .setSkipsSegmentWait(false)
+            .setMaxAgeNanos(context.getNanoTime() - group.getNotBeforeNanos());
       }
       return request.build();
     }

@@ -94,7 +94,7 @@ public final class ClusterFixture {
   private long completedCount;
 
   /** {@code overrides} changes settings whose defaults here suit a few MiB of data. */
-  ClusterFixture(int brokerCount, int shardCount, UnaryOperator<Settings> overrides) {
+  public ClusterFixture(int brokerCount, int shardCount, UnaryOperator<Settings> overrides) {
     this(brokerCount, 3, shardCount, overrides);
   }
 

@@ -3,6 +3,7 @@ package io.seglog.simulation.produce;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
@@ -25,6 +27,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,6 +185,62 @@ class GatewayProduceTest {
     assertThat(topic.storedValues).containsExactly("a");
   }
 
+  @Test
+  void refusesRepartitionedRetryAtGatewayThatFollowsTheError() {
+    SimulatedBroker first = lookUpGateway();
+    connection = topic.connectTo(first, "");
+    assertThat(produceToTwoPartitions("a", "b")).startsWith(Errors.NONE);
+    fixture.cluster.getOperator().startAction(first, ManageBrokerRequest.Action.DRAIN);
+    fixture.runSeconds(5);
+    assertThat(lookUpGateway()).isNotEqualTo(first);
+    connection = topic.connectTo(lookUpGateway(), "");
+
+    assertThat(produceToTwoPartitions("b", "a")).containsOnly(Errors.UNKNOWN_SERVER_ERROR);
+  }
+
+  /** The range of a new topic has no segment. Another shard lets the gateway report the outage. */
+  @Test
+  void storesNoCopyOfBatchesThatFailedInShardOutage() {
+    var sharded = new ClusterFixture(9, 4, settings -> settings);
+    int shardId = sharded.createTopic("affected").getShardId();
+    var affected = new KafkaTopicProbe(sharded, "affected");
+    List<Integer> voterIds = sharded.getShard(shardId).getVoterIdsList();
+    SimulatedBroker survivor =
+        sharded.cluster.getBrokers().stream()
+            .filter(broker ->
+                !voterIds.contains(broker.getId()) && !broker.equals(affected.findLeader()))
+            .findFirst()
+            .orElseThrow();
+    connection = affected.connectTo(survivor, "");
+    for (int index = 0; index < 12; index++) {
+      sharded.createTopic("other-" + index);
+      connection.callApi(
+          new KafkaTopicProbe(sharded, "other-" + index).createRequest(-1, createBatch("")),
+          NEWER_VERSION);
+    }
+    int leaderId = affected.findLeader().getId();
+    List<SimulatedBroker> paused =
+        voterIds.stream()
+            .filter(id -> id != leaderId)
+            .limit(voterIds.size() / 2 + 1)
+            .map(id -> sharded.cluster.findBroker(id).orElseThrow())
+            .toList();
+    ClusterFixture.setPaused(paused, true);
+    sharded.runSeconds(5);
+    Errors error = Errors.UNKNOWN_SERVER_ERROR;
+    for (int attempt = 0; error != Errors.NONE; attempt++) {
+      assertThat(attempt).isLessThan(100);
+      ClusterFixture.setPaused(paused, attempt < 40);
+      connection.sendRequest(affected.createRequest(-1, createBatch("a")), NEWER_VERSION);
+      error = awaitError();
+      sharded.simulator.runFor(Duration.ofMillis(100));
+    }
+
+    affected.startReading();
+    sharded.runSeconds(10);
+    assertThat(affected.storedValues).containsExactly("a");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void namesRecordsWithoutKeyInCompactedTopic(boolean isForwarded) {
@@ -219,6 +278,14 @@ class GatewayProduceTest {
         .filter(broker -> !hasReplica(topic.lookUpRoute(), broker.getId()))
         .findFirst()
         .orElseThrow();
+  }
+
+  private SimulatedBroker lookUpGateway() {
+    var request = MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), false);
+    var metadata =
+        (MetadataResponseData) topic.connectTo(leader, "").callApi(request.build().data(), 6);
+    int brokerId = metadata.topics().iterator().next().partitions().getFirst().leaderId();
+    return fixture.cluster.findBroker(brokerId).orElseThrow();
   }
 
   /** Pauses a majority of the voters, and at most one follower of the active segment. */

@@ -1,18 +1,16 @@
 package io.seglog.kafka.produce;
 
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.message.RetriedSend;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Identifies the records of an idempotent producer's request.
- *
- * @param recordsHash depends on the topic and the content of each record, but not on its partition
- * @param layoutHash also depends on the partitions
- */
-record SendDigest(long producerId, long recordsHash, long layoutHash) {
+/** Identifies the records of an idempotent producer's request, in whichever partitions. */
+final class SendDigests {
+  private SendDigests() {}
+
   /** Returns null unless every append has a digest. */
-  static @Nullable SendDigest computeDigest(long producerId, List<PartitionAppend> appends) {
+  static @Nullable RetriedSend computeDigest(long producerId, List<PartitionAppend> appends) {
     long recordsHash = 0;
     long layoutHash = 0;
     for (PartitionAppend append : appends) {
@@ -26,6 +24,10 @@ record SendDigest(long producerId, long recordsHash, long layoutHash) {
       recordsHash += batchHash;
       layoutHash += Hashes.mixBits(batchHash + append.getResponse().index());
     }
-    return new SendDigest(producerId, recordsHash, layoutHash);
+    return RetriedSend.newBuilder()
+        .setProducerId(producerId)
+        .setRecordsHash(recordsHash)
+        .setLayoutHash(layoutHash)
+        .build();
   }
 }
