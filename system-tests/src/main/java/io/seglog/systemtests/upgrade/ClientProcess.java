@@ -3,6 +3,7 @@ package io.seglog.systemtests.upgrade;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seglog.cli.launcher.ClusterState;
+import io.seglog.client.common.TopicRange;
 import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
@@ -29,6 +30,7 @@ final class ClientProcess implements AutoCloseable {
   private final Library library;
   private final Process process;
   private final long[] nextOffsets = new long[RANGE_COUNT];
+  private final long[] committedOffsets = new long[RANGE_COUNT];
   private final Pauses appendPauses = new Pauses();
   private final Pauses readPauses = new Pauses();
   private long acknowledgedCount;
@@ -53,6 +55,16 @@ final class ClientProcess implements AutoCloseable {
     Thread.ofPlatform()
         .daemon()
         .start(() -> process.inputReader(UTF_8).lines().forEach(this::parseLine));
+  }
+
+  /** Makes it a violation to read a record again that the group has committed by now. */
+  void recordCommits(TestCluster cluster) {
+    cluster
+        .getClient()
+        .getGroupAdmin()
+        .fetchOffsets(library.name(), library.name())
+        .join()
+        .forEach(this::recordCommit);
   }
 
   /** Returns an offset beyond all acknowledged records, which the client reaches in 5 s. */
@@ -99,6 +111,8 @@ final class ClientProcess implements AutoCloseable {
       long offset = Long.parseLong(fields[2]);
       if (!fields[2].equals(fields[3]) || offset > nextOffsets[index]) {
         addViolation("expected offset and value=%d, got: %s".formatted(nextOffsets[index], line));
+      } else if (offset < committedOffsets[index]) {
+        addViolation("committedOffset=%d, but got: %s".formatted(committedOffsets[index], line));
       } else if (offset < nextOffsets[index]) {
         redeliveredCount++;
       } else {
@@ -106,6 +120,10 @@ final class ClientProcess implements AutoCloseable {
         readPauses.addEvent();
       }
     }
+  }
+
+  private synchronized void recordCommit(TopicRange range, long offset) {
+    committedOffsets[range.index()] = offset;
   }
 
   private void addViolation(String violation) {

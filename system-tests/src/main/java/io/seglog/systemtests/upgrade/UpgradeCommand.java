@@ -49,7 +49,7 @@ public final class UpgradeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    int firstPort = basePort == 0 ? Ports.findFreeBasePort(BROKER_COUNT) : basePort;
+    int firstPort = basePort == 0 ? Ports.findFreeBasePort(BROKER_COUNT + 2) : basePort;
     try (var cluster = new TestCluster(BROKER_COUNT, ClusterOptions.createDefault(firstPort))) {
       cluster.retainLogs();
       runCommand(
@@ -64,6 +64,8 @@ public final class UpgradeCommand implements Callable<Integer> {
       finishPhase("upgrade");
       startStrayBroker(cluster);
       finishPhase("one broker started with the earlier release");
+      replaceTwoBrokers(cluster);
+      finishPhase("two brokers added, and two lost");
       runCommand(oldHome, cluster, "cluster status");
       runCommand(oldHome, cluster, "topic create from-earlier-cli");
       runCommand(oldHome, cluster, "group describe " + ClientProcess.Library.JAVA_CLASSIC);
@@ -85,6 +87,7 @@ public final class UpgradeCommand implements Callable<Integer> {
   }
 
   private void upgradeCluster(TestCluster cluster) {
+    clients.forEach(client -> client.recordCommits(cluster));
     long startNanos = System.nanoTime();
     if (kill) {
       cluster.killBrokers(cluster.getBrokerIds());
@@ -131,6 +134,17 @@ public final class UpgradeCommand implements Callable<Integer> {
       stray.destroyForcibly().onExit().join();
     }
     runCommand(Programs.HOME, cluster, "cluster start");
+    cluster.waitUntilHealthy();
+  }
+
+  /** The second loss ends every shard that has not replaced the first voter. */
+  private static void replaceTwoBrokers(TestCluster cluster) {
+    cluster.addBrokers(2);
+    for (int brokerId : List.of(LAST_ID, LAST_ID - 1)) {
+      cluster.waitUntilHealthy();
+      cluster.killBrokers(List.of(brokerId));
+      cluster.runCommand("broker declare-lost " + brokerId).requireSuccess();
+    }
     cluster.waitUntilHealthy();
   }
 
