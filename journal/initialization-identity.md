@@ -20,7 +20,7 @@ A mismatch is a retryable failure: callers take a final one for a deleted topic.
 ## Clusters that have no id
 
 A hash of the stored plan would need no agreement, but brokers that joined later do not have the plan, and the founders may be gone. So shard 0
-commits a random id. It waits until every member is upgraded, which lets an upgraded cluster refuse a second initialization by old brokers too.
+commits a random id. Until [0.4](no-mixed-clusters.md), it waited until every member was upgraded, which lets an upgraded cluster refuse a second initialization by old brokers too.
 Such ids are negative, so that a broker that is waiting for one does not adopt the id of a new cluster.
 
 Two clusters that both still lack an id cannot tell each other apart. An empty data directory joins the initialization that it meets first.

@@ -64,7 +64,7 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
   /** Keeps a config that has overtaken {@code newState}. */
   void publishState(RangeState newState) {
     RangeState.Builder merged = newState.toBuilder().clearProducerState();
-    if (newState.getTopicVersion() != 0 && newState.getTopicVersion() < state.getTopicVersion()) {
+    if (newState.getTopicVersion() < state.getTopicVersion()) {
       merged.setConfig(state.getConfig()).setTopicVersion(state.getTopicVersion());
     }
     state = merged.build();

@@ -165,8 +165,7 @@ record BrokerManager(
 
   private static Result<Empty> checkPoll(
       ManageBrokerRequest request, BrokerState state, BrokerStatus status) {
-    boolean hasOtherStorage =
-        status.hasStorageId() && status.getStorageId() != request.getStorageId();
+    boolean hasOtherStorage = status.getStorageId() != request.getStorageId();
     return !hasOtherStorage && status.getState() == state
         ? Result.DONE
         : Result.ofFailure(
@@ -203,7 +202,7 @@ record BrokerManager(
     int brokerId = member.getBrokerId();
     long storageId = member.identity().getStorageId();
     Result<Empty> otherMembers = checkOtherMembers(brokerId, BrokerState.DECOMMISSIONING);
-    if (status.hasStorageId() && status.getStorageId() != storageId) {
+    if (status.getStorageId() != storageId) {
       reportProgress(command, status, NEWER_DIRECTORY);
     } else if (otherMembers.isFailure()) {
       reportProgress(
@@ -403,10 +402,10 @@ record BrokerManager(
 
   private static SetBrokerStateRequest.Builder createStateRequest(
       int brokerId, BrokerState state, BrokerStatus observedStatus) {
-    var request = SetBrokerStateRequest.newBuilder().setBrokerId(brokerId).setState(state);
-    return observedStatus.hasStateVersion()
-        ? request.setExpectedVersion(observedStatus.getStateVersion())
-        : request;
+    return SetBrokerStateRequest.newBuilder()
+        .setBrokerId(brokerId)
+        .setState(state)
+        .setExpectedVersion(observedStatus.getStateVersion());
   }
 
   private static boolean isDrained(BrokerStatus status) {

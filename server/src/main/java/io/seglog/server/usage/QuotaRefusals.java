@@ -79,8 +79,7 @@ final class QuotaRefusals {
   }
 
   private static Map<String, Long> indexEstimates(QuotaCheck check) {
-    return UsageSums.indexStoredBytes(
-        check.hasEstimates() ? check.getEstimates() : check.getExceededQuotas());
+    return UsageSums.indexStoredBytes(check.getEstimates());
   }
 
   private boolean hasLease() {
@@ -100,8 +99,7 @@ final class QuotaRefusals {
   void applyResult(QuotaCheck check) {
     exceededBytesByPrefix = UsageSums.indexStoredBytes(check.getExceededQuotas());
     estimatedBytesByPrefix = indexEstimates(check);
-    estimateTimestampMillis =
-        check.hasEstimates() ? check.getEstimateTimestampMillis() : clock.getEpochMillis();
+    estimateTimestampMillis = check.getEstimateTimestampMillis();
     renewLease();
     applySettings();
   }

@@ -1,0 +1,81 @@
+# No clusters with brokers of two releases
+
+## Problem
+
+17 of the 82 known issues of 0.3 named an earlier release, and seven of the losses and wrong answers existed only beside one. 39 lines tested a peer's version,
+and each new protocol would have added more. An upgrade that stops all brokers removes that state space, at the price of an outage.
+
+## Keeping the releases apart
+
+Earlier brokers cannot be changed, and check no version in `Hello`. A caller sends its frames right behind the `Hello`, so a refusal by 0.4 alone is too late for its own calls.
+
+| Option | Result |
+|---|---|
+| Refuse in gossip only | Tried in 0.3 and reverted in `74db11e0`: the refused voter still won elections. |
+| Wait for an answer to `Hello` | Rejected on paper: one more round trip on every connection. |
+| Change `cluster_id` | Rejected on paper: the answer `WRONG_CLUSTER` would not tell an earlier release from another cluster. |
+| **Send the complement of `service`** | Every earlier release refuses it after checking the cluster id, and before it reads another frame. 0.4 recognizes the text of that refusal, which can no longer change. |
+
+0.4 answers an old `Hello` with `WRONG_CLUSTER`, because a starting broker of 0.1 to 0.3 logs that message at once, and others only at every hundredth failure.
+Datagrams have version 2. I feared that a stray broker would pass `WRONG_CLUSTER` on to its clients as a final error. With a stray of 0.3 or 0.1 as the first of three bootstrap addresses,
+all 24 commands and kcat runs succeeded, within 3.3 s. A `cluster status` that a stray of 0.1 answered showed the view of an isolated broker.
+
+## A start that comes too early
+
+Opening a store of 0.1 or 0.2 upgrades it, and 0.3 cannot read the commands and snapshots of 0.4. So `identity` gets version 2, which earlier releases refuse, and `UpgradeCheck` runs before that write.
+
+| Rule | Result |
+|---|---|
+| Fail whenever an old peer answers | A stray broker could block every restart, and the rest of an upgrade. |
+| Wait forever | No failing start for the operator to see. |
+| **Only for an old directory: wait 10 s, then fail, unless a peer of 0.4 answers** | On a secured cluster of 0.3, no file's size or time changed, and 0.3 started on the directory again. |
+
+If no peer answers, the start proceeds and cannot be undone. That broker then is a partition of its own, which is safe.
+
+## The id of a cluster of 0.1
+
+| Option | Result |
+|---|---|
+| Derive the id from `raft/plan` | Rejected on paper. Later brokers store no plan, and all founders may be gone. A cluster that 0.2 has partly upgraded may have committed a random id that a stopped broker never saw. Each fallback gave a race that splits one cluster for good. |
+| Shard 0 commits a random id; until then, only known storage ids are admitted, as in 0.3 | Two clusters that knew each other's brokers merged in 3 of 3 seeds. |
+| **The same, but unequal plan hashes refuse, and an empty directory waits for the final id** | 0 of 3. An empty directory could otherwise learn both member tables. |
+
+My first test of that case could not initialize: `cluster init` needs a majority of the known brokers, so it takes 3 of 5 and then 4 of 7.
+What remains: a broker without a plan adopts the wrong id if it still has none when a broker of the other cluster, whose storage id it knows, contacts it. Its directory has no further evidence.
+
+## A copy of the disk that ran during an absence
+
+The audit restarted only if gossip showed the copy's record. That had never been reproduced, because it needs an original whose record version exceeds the copy's.
+With 100 unseen state changes it reproduces, and also without any pause, by a partition alone. A pause detector would therefore have fixed half of it.
+`AbsenceDetector` restarts the audit at the first datagram after 20 ticks without one. That costs one digest request per shard.
+
+`seglog server --restored` creates the marker that `CopyDetector` would have. Without the option, an overwrite that keeps every attribute and the tail leaves no evidence; only reading all data at each start would find it.
+
+## Measurements
+
+`bin/check-upgrade`: three brokers and four clients on four cores of a busy host, 1,200 records/s, one run a row. No send failed, and no record was lost or stored twice.
+
+| From | Stop | Start | Longest pause of appends, by client | Of reads | Records read again, by group |
+|---|---|---|---|---|---|
+| 0.3 | 5.7 s | 6.4 s | 6.0 to 7.4 s | 6.0 to 8.7 s | 248 to 1,299 |
+| 0.2 | 5.6 s | 4.7 s | 5.1 to 5.3 s | 5.5 to 6.3 s | 134 to 1,392 |
+| 0.1 | 5.4 s | 6.0 s | 6.4 to 6.5 s | 6.6 to 8.1 s | 661 to 9,959 |
+| 0.1, killed | 0.1 s | 5.5 s | 5.5 to 6.5 s | 5.4 to 7.6 s | 420 to 4,134 |
+
+**A miss:** groups read their uncommitted records again. No earlier release stores the members of a group with topics, so each must join again, and its last commit is refused.
+Accepting commits of unknown members would let a fenced one overwrite its successor's. The script checks that nothing below a committed offset returns.
+
+With 1.2 GB per broker of 0.3, killed, the start took 6.2 s, and a broker's process read 68 MB and wrote 5 MB, including its jars.
+
+## Tests that were replaced or deleted
+
+| Test | Now |
+|---|---|
+| The reproduction `operator-upgrade-blocks-voter-replacement`, the only one with two releases | `bin/check-upgrade 0.1` adds two brokers after the upgrade, and declares two others lost in turn while every record is checked. |
+| `ReleaseAdmissionTest`, `FirstReleaseExclusionTest`, `EarlierReleaseStatusTest` | `EarlierReleaseTest`, `DisseminationTest.ignoresExclusionInDatagramOfEarlierRelease` |
+| `SecondInitializationTest.admitsNewBrokerWhileClusterHasNoId` | `admitsNewBrokerOnceClusterHasId` |
+| `ChangedAddressTest.auditsPausedBrokerThatResumesAfterItsCopyHasRun` | `auditsAbsentBrokerThatResumesAfterItsCopyHasRun`: three cases, and 15 s instead of 30 s |
+| `UpgradedTopicResetTest` | The same cases; the topic's command is applied with version 3 |
+| `TopicAdminTest`'s invalid config | An unknown policy; `compact` was refused only beside 0.1 |
+| `DisseminationTest`'s mutated datagrams | They carry the initialization id 1, because a new broker now ignores the id 0 |
+| `CommandVersionTest`, `KafkaMixedReleaseTest`, `AssessorSelectionTest`, `check-group-moves --upgrade-from`, and one case each of `KafkaJsProducerTest`, `KafkaProducerTest`, `KafkaRenumberingTest`, `RetriedBatchMemoryTest`, `ShardLeaderTest`, `ShardFailoverTest`, `CompactionCommandsTest`, `DeduplicationTest` and `FullFollowerRecoveryTest` | Deleted with the code for mixed clusters |
