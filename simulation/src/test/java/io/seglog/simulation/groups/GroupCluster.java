@@ -185,9 +185,12 @@ final class GroupCluster {
             .setKey(GroupStateKey.newBuilder().setGroup(GROUP))
             .setExpectedEpoch(GroupStateTable.ANY_EPOCH)
             .setRemovesEntry(true);
-    Operation operation = Operation.newBuilder().setWriteGroupState(removal).build();
-    this.<OperationResult>awaitValue(callback ->
-        getControlLoop().router().submitOperation(operation, TIMEOUT.toNanos(), callback));
+    submitOperation(Operation.newBuilder().setWriteGroupState(removal));
+  }
+
+  OperationResult submitOperation(Operation.Builder operation) {
+    return awaitValue(callback ->
+        getControlLoop().router().submitOperation(operation.build(), TIMEOUT.toNanos(), callback));
   }
 
   /** Starts a shutdown that ends the process. */

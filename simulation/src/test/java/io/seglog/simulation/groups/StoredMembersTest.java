@@ -9,6 +9,10 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.GroupStateKey;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ReadGroupState;
+import io.seglog.protocol.message.WriteGroupState;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.groups.GroupCluster.TestMember;
 import java.time.Duration;
@@ -125,6 +129,29 @@ class StoredMembersTest {
     assertThat(next.getRanges()).hasSize(2);
   }
 
+  /** No coordinator loads or refreshes a marker. */
+  @Test
+  void expiresOnlyEntryThatNoCoordinatorRefreshes() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 2);
+    var key = GroupStateKey.newBuilder().setGroup(GroupCluster.GROUP).build();
+    var markerKey = GroupStateKey.newBuilder().setGroup("other").setIsOutageMarker(true).build();
+    cluster.submitOperation(
+        Operation.newBuilder()
+            .setWriteGroupState(
+                WriteGroupState.newBuilder().setKey(markerKey).setExpectedEpoch(0)));
+    long epoch = readEpoch(key);
+
+    for (int minute = 0; minute <= 60; minute++) {
+      assertThat(minute >= 30 || readEpoch(markerKey) > 0).isTrue();
+      cluster.simulator.runFor(Duration.ofMinutes(1));
+      assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    }
+
+    assertThat(readEpoch(markerKey)).isZero();
+    assertThat(readEpoch(key)).isPositive().isEqualTo(epoch);
+  }
+
   /** The copy was delayed between two brokers, so no client awaits it. */
   @Test
   void refusesDelayedNativeCommitAfterCrash() {
@@ -231,6 +258,11 @@ class StoredMembersTest {
         (ConsumerGroupHeartbeatResponseData) cluster.connectKafkaClient().callApi(request, 1);
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
     return response;
+  }
+
+  private long readEpoch(GroupStateKey key) {
+    var read = Operation.newBuilder().setReadGroupState(ReadGroupState.newBuilder().setKey(key));
+    return cluster.submitOperation(read).getGroupState().getEpoch();
   }
 
   private void causeEvent(Event event) {
