@@ -239,7 +239,7 @@ class GroupClientsTest {
     runCommand(command + "--to-latest --dry-run").requireSuccess();
     runCommand(command + "--to-offset 3").requireSuccess();
     assertThat(runCommand(command + "--to-earliest --json").requireSuccess())
-        .containsPattern("\"newOffset\" ?: ?3");
+        .contains("\"new_offset\": 3");
     assertThat(runCommand("consume NAME --group NAME --until-end").requireSuccess())
         .isEqualTo("d\n");
   }
