@@ -2,7 +2,7 @@ package io.seglog.groups;
 
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -37,17 +37,17 @@ public final class GroupHandler {
 
   /**
    * A coordinator that has loaded a member lacks its last sequence. The member has one commit in
-   * flight, so one that it still awaits after the coordinator has issued a ticket is its latest.
+   * flight, so one that it still awaits after the coordinator has issued a send time is its latest.
    */
   private static void commitOffsets(
       GroupService groups, RpcCall<GroupCommitRequest, GroupOffsetsResponse> call) {
     GroupCommitRequest request = call.getRequest();
     Consumer<Result<GroupOffsetsResponse>> respond = call::sendResult;
-    Consumer<CommitTicket> confirmAndCommit =
-        ticket ->
+    Consumer<CommitSendTime> confirmAndCommit =
+        sendTime ->
             call.runIfAwaited(() ->
                 groups.commitOffsets(
-                    request.toBuilder().setTicket(ticket).build(),
+                    request.toBuilder().setSendTime(sendTime).build(),
                     result ->
                         respond.accept(
                             result.hasErrorCode(ErrorCode.STALE_EPOCH)
@@ -58,7 +58,7 @@ public final class GroupHandler {
         request,
         result -> {
           if (request.hasMember() && result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
-            groups.fetchTicket(
+            groups.fetchSendTime(
                 request.getGroup(), Result.forwardFailure(respond, confirmAndCommit));
           } else {
             respond.accept(result);
@@ -66,10 +66,10 @@ public final class GroupHandler {
         });
   }
 
-  /** Clients before release 0.3 send no ticket. They repeat the request after a disconnect. */
+  /** Clients before release 0.3 send no send time. They repeat the request after a disconnect. */
   private static void deleteGroup(GroupService groups, RpcCall<GroupName, Empty> call) {
     GroupName request = call.getRequest();
-    if (request.hasTicket()) {
+    if (request.hasSendTime()) {
       groups.deleteGroup(request, call::sendResult);
       return;
     }
@@ -80,11 +80,12 @@ public final class GroupHandler {
           }
           call.sendResult(result);
         };
-    groups.fetchTicket(
+    groups.fetchSendTime(
         request.getGroup(),
         call.getChannel().getStartNanos(),
         Result.forwardFailure(
             respond,
-            ticket -> groups.deleteGroup(request.toBuilder().setTicket(ticket).build(), respond)));
+            sendTime ->
+                groups.deleteGroup(request.toBuilder().setSendTime(sendTime).build(), respond)));
   }
 }

@@ -16,7 +16,7 @@ import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.ClassicLeaveRequest;
 import io.seglog.protocol.message.ClassicLeaveResponse;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -117,7 +117,9 @@ public final class GroupService {
             (request, callback) ->
                 coordinator.deleteGroup(
                     request.getGroup(),
-                    request.hasTicket() ? request.getTicket() : coordinator.createCurrentTicket(),
+                    request.hasSendTime()
+                        ? request.getSendTime()
+                        : coordinator.createCurrentSendTime(),
                     callback));
   }
 
@@ -196,27 +198,29 @@ public final class GroupService {
             }));
   }
 
-  /** Fails with {@code STALE_EPOCH} if the offsets may have changed after the request's ticket. */
+  /**
+   * Fails with {@code STALE_EPOCH} if the offsets may have changed after the request's send time.
+   */
   public void deleteGroup(GroupName request, Consumer<Result<Empty>> callback) {
     deleteMethod.callCoordinator(request.getGroup(), request, callback);
   }
 
-  /** Reports a ticket of the group's coordinator, for requests that have not been sent yet. */
-  void fetchTicket(String group, Consumer<Result<CommitTicket>> callback) {
+  /** Reports a send time of the group's coordinator, for requests that have not been sent yet. */
+  void fetchSendTime(String group, Consumer<Result<CommitSendTime>> callback) {
     commitOffsets(
         GroupCommitRequest.newBuilder().setGroup(group).build(),
-        result -> callback.accept(result.map(GroupOffsetsResponse::getTicket)));
+        result -> callback.accept(result.map(GroupOffsetsResponse::getSendTime)));
   }
 
-  /** Converts {@code nanoTime} on this broker's clock to a ticket of the group's coordinator. */
-  void fetchTicket(String group, long nanoTime, Consumer<Result<CommitTicket>> callback) {
-    fetchTicket(
+  /** Converts {@code nanoTime} on this broker's clock to a send time of the group's coordinator. */
+  void fetchSendTime(String group, long nanoTime, Consumer<Result<CommitSendTime>> callback) {
+    fetchSendTime(
         group,
         result -> {
           long ageNanos = shards.environment().clock().getNanoTime() - nanoTime;
           callback.accept(
-              result.map(
-                  ticket -> ticket.toBuilder().setNanos(ticket.getNanos() - ageNanos).build()));
+              result.map(sendTime ->
+                  sendTime.toBuilder().setNanos(sendTime.getNanos() - ageNanos).build()));
         });
   }
 

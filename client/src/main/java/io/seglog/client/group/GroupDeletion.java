@@ -10,7 +10,7 @@ import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import java.util.function.Consumer;
 
-/** Deletes a group under a ticket, so that a delayed copy cannot delete later commits. */
+/** Deletes a group under a send time, so that a delayed copy cannot delete later commits. */
 final class GroupDeletion {
   private final ClientContext context;
   private final String group;
@@ -34,13 +34,13 @@ final class GroupDeletion {
             this::sendDeletion);
   }
 
-  private void sendDeletion(Result<GroupOffsetsResponse> ticketResult) {
+  private void sendDeletion(Result<GroupOffsetsResponse> sendTimeResult) {
     var request = GroupName.newBuilder().setGroup(group);
-    if (ticketResult.isSuccess()) {
-      request.setTicket(ticketResult.getValue().getTicket());
-    } else if (!ticketResult.hasErrorCode(ErrorCode.NOT_AUTHORIZED)) {
-      // Only a principal that may not commit depends on the ticket of its connection.
-      callback.accept(Result.ofFailure(ticketResult.getFailure()));
+    if (sendTimeResult.isSuccess()) {
+      request.setSendTime(sendTimeResult.getValue().getSendTime());
+    } else if (!sendTimeResult.hasErrorCode(ErrorCode.NOT_AUTHORIZED)) {
+      // Only a principal that may not commit depends on the send time of its connection.
+      callback.accept(Result.ofFailure(sendTimeResult.getFailure()));
       return;
     }
     context

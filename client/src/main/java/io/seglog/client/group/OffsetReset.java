@@ -11,7 +11,7 @@ import io.seglog.protocol.message.TopicOffsets;
 import java.util.function.Consumer;
 
 /**
- * Commits from outside a group. A commit without offsets first gets a ticket, which lets the
+ * Commits from outside a group. A commit without offsets first gets a send time, which lets the
  * coordinator refuse a delayed copy of the real commit after a later reset.
  */
 final class OffsetReset {
@@ -29,15 +29,15 @@ final class OffsetReset {
   }
 
   void startAttempt() {
-    GroupCommitRequest.Builder ticketRequest = request.toBuilder();
-    ticketRequest.getTopicsBuilderList().forEach(TopicOffsets.Builder::clearOffsets);
+    GroupCommitRequest.Builder sendTimeRequest = request.toBuilder();
+    sendTimeRequest.getTopicsBuilderList().forEach(TopicOffsets.Builder::clearOffsets);
     sendCommit(
-        ticketRequest.build(),
+        sendTimeRequest.build(),
         Result.forwardFailure(
             this::reportResult,
             response ->
                 sendCommit(
-                    request.toBuilder().setTicket(response.getTicket()).build(),
+                    request.toBuilder().setSendTime(response.getSendTime()).build(),
                     this::handleCommitResult)));
   }
 

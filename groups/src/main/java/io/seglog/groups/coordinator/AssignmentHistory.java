@@ -58,7 +58,7 @@ final class AssignmentHistory {
     }
   }
 
-  /** Forgets the deleted and withheld topics that the member has given up. */
+  /** Forgets the deleted and unassignable topics that the member has given up. */
   void removeReleasedTopics(List<ConsumerGroupHeartbeatRequestData.TopicPartitions> ownedRanges) {
     Set<Uuid> ownedIds =
         ownedRanges.stream().map(topic -> topic.topicId()).collect(Collectors.toSet());

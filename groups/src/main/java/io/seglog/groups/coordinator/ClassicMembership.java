@@ -39,8 +39,8 @@ import org.apache.kafka.common.requests.LeaveGroupResponse;
  * Kafka's classic protocol for one group. A refused request throws an {@link ApiException}.
  *
  * <p>A member computes the assignment, possibly from metadata that predates a shard outage. The
- * coordinator removes the withheld topics from each member's part, and makes the member join again
- * when that set changes.
+ * coordinator removes the unassignable topics from each member's part, and makes the member join
+ * again when that set changes.
  */
 public final class ClassicMembership {
   private static final int RESERVED_ID_SIZE_BYTES = 512;
@@ -262,8 +262,8 @@ public final class ClassicMembership {
 
   /**
    * Throws unless a KIP-848 join may convert the group now. The conversion forgets who owns the
-   * ranges of a withheld topic and those that are being revoked, so they would get a second owner.
-   * It keeps a range that the coordinator does not know, on which the assignor fails.
+   * ranges of an unassignable topic and those that are being revoked, so they would get a second
+   * owner. It keeps a range that the coordinator does not know, on which the assignor fails.
    */
   void checkConvertible() {
     var classicGroup = group.getStateMachine().describeClassicGroup();
@@ -271,12 +271,12 @@ public final class ClassicMembership {
       if (!group
           .getMembers()
           .getMember(member.memberId())
-          .withheldTopics
-          .containsAll(selectWithheldTopics(member.memberId()))) {
-        selectWithheldTopics(member.memberId())
+          .unassignableTopics
+          .containsAll(selectUnassignableTopics(member.memberId()))) {
+        selectUnassignableTopics(member.memberId())
             .forEach(name -> group.getTopics().trackTopic(name).requireRebalance());
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
-            "a classic member may own ranges of a topic that is loading or withheld");
+            "a classic member may own ranges of a topic that is loading or unassignable");
       }
       for (var topic :
           ClassicPayloads.readAssignment(classicGroup.protocolType(), member.memberAssignment())) {
@@ -368,16 +368,16 @@ public final class ClassicMembership {
     return topics;
   }
 
-  private boolean defersWithholding(
+  private boolean defersRevocation(
       GroupMembers.MemberState member,
-      Set<String> withheldTopics,
+      Set<String> unassignableTopics,
       boolean toleratesUnavailableRanges) {
-    return withheldTopics.containsAll(member.withheldTopics)
+    return unassignableTopics.containsAll(member.unassignableTopics)
         && group
             .getTopics()
-            .defersWithholding(
-                withheldTopics.stream()
-                    .filter(name -> !member.withheldTopics.contains(name))
+            .defersRevocation(
+                unassignableTopics.stream()
+                    .filter(name -> !member.unassignableTopics.contains(name))
                     .toList(),
                 toleratesUnavailableRanges);
   }
@@ -387,21 +387,21 @@ public final class ClassicMembership {
       boolean toleratesUnavailableRanges,
       ClassicHeartbeatResponse.Builder response) {
     GroupMembers.MemberState member = group.getMembers().getMember(memberId);
-    Set<String> withheldTopics = selectWithheldTopics(memberId);
+    Set<String> unassignableTopics = selectUnassignableTopics(memberId);
     if (!member.deletedTopics.isEmpty()) {
       // A Streams thread may be revoking an absent topic, and fails if it is fenced meanwhile.
       Errors error =
-          Collections.disjoint(member.deletedTopics, withheldTopics)
+          Collections.disjoint(member.deletedTopics, unassignableTopics)
               ? member.refuseDeletedTopic()
               : Errors.REBALANCE_IN_PROGRESS;
       response.setKafkaErrorCode(error.code());
-    } else if ((!withheldTopics.equals(member.withheldTopics)
-            && !defersWithholding(member, withheldTopics, toleratesUnavailableRanges))
+    } else if ((!unassignableTopics.equals(member.unassignableTopics)
+            && !defersRevocation(member, unassignableTopics, toleratesUnavailableRanges))
         || absentRangeFilter.hasRemovedExistingRange(member)) {
       response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
     } else if (!group
             .getTopics()
-            .selectWithheldTopics(member.unassignedTopics)
+            .selectUnassignableTopics(member.unassignedTopics)
             .containsAll(member.unassignedTopics)
         && member.omissionReportCount < MAX_OMISSION_REPORT_COUNT) {
       member.omissionReportCount++;
@@ -503,15 +503,15 @@ public final class ClassicMembership {
                                 .setErrorCode(Errors.REBALANCE_IN_PROGRESS.code())));
               } else {
                 GroupMembers.MemberState member = group.getMembers().getMember(memberId);
-                var withheldTopics = new TreeSet<>(selectWithheldTopics(memberId));
-                releaseDeletedTopics(member, withheldTopics);
-                member.withheldTopics = withheldTopics;
+                var unassignableTopics = new TreeSet<>(selectUnassignableTopics(memberId));
+                releaseDeletedTopics(member, unassignableTopics);
+                member.unassignableTopics = unassignableTopics;
                 response.setAssignment(
                     absentRangeFilter.filterAssignment(
                         memberId,
                         ClassicPayloads.removeTopics(
                             response.assignment(),
-                            withheldTopics,
+                            unassignableTopics,
                             member.needsUnmodifiedAssignment)));
                 if (!group.getMembers().getSubscription(memberId).topics().isEmpty()) {
                   group
@@ -551,17 +551,17 @@ public final class ClassicMembership {
 
   /**
    * A cooperative member keeps its position unless one assignment omits the range, so this adds the
-   * deleted topics to {@code withheldTopics}. A member that would fail on that assignment stays
+   * deleted topics to {@code unassignableTopics}. A member that would fail on that assignment stays
    * fenced until it has joined without those topics.
    */
   private static void releaseDeletedTopics(
-      GroupMembers.MemberState member, Set<String> withheldTopics) {
+      GroupMembers.MemberState member, Set<String> unassignableTopics) {
     if (!member.needsUnmodifiedAssignment) {
-      withheldTopics.addAll(member.deletedTopics);
+      unassignableTopics.addAll(member.deletedTopics);
     } else if (member.ownedTopics != null) {
       member.deletedTopics.retainAll(member.ownedTopics);
     }
-    member.deletedTopics.removeAll(withheldTopics);
+    member.deletedTopics.removeAll(unassignableTopics);
     member.ownedTopics = null;
   }
 
@@ -590,10 +590,10 @@ public final class ClassicMembership {
     }
   }
 
-  private Set<String> selectWithheldTopics(String memberId) {
+  private Set<String> selectUnassignableTopics(String memberId) {
     return group
         .getTopics()
-        .selectWithheldTopics(group.getMembers().getSubscription(memberId).topics());
+        .selectUnassignableTopics(group.getMembers().getSubscription(memberId).topics());
   }
 
   /**

@@ -1,7 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.protocol.Failures;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a delayed commit or deletion from outside a group from undoing a later change, in one
- * topic. Such a request has no member to fence. Its ticket is a time on the coordinator's monotonic
- * clock at which it had not been sent yet.
+ * topic. Such a request has no member to fence. Its send time is a lower bound, on the
+ * coordinator's monotonic clock.
  */
 final class CommitOrder {
   static final Failure OVERTAKEN =
@@ -22,28 +22,28 @@ final class CommitOrder {
           ErrorCode.STALE_EPOCH, "a later change of the offsets may have overtaken this request");
 
   /**
-   * The end of the changes whose tickets are unknown, such as those of another coordinator.
+   * The end of the changes whose send times are unknown, such as those of another coordinator.
    *
    * @param nanos a time after their last write
    * @param idleMillis how long before {@code nanos} that write was, on the shard's clock
    */
   record Takeover(long nanos, long idleMillis) {
-    boolean mayOvertake(CommitTicket ticket) {
+    boolean mayOvertake(CommitSendTime sendTime) {
       long toleranceNanos =
-          ticket.getUsesShardClock() ? TimeUnit.MILLISECONDS.toNanos(idleMillis) : 0;
-      return nanos - ticket.getNanos() > toleranceNanos;
+          sendTime.getUsesShardClock() ? TimeUnit.MILLISECONDS.toNanos(idleMillis) : 0;
+      return nanos - sendTime.getNanos() > toleranceNanos;
     }
   }
 
-  /** An admitted change. Changes with equal {@code ticketNanos} are from one sender, in order. */
-  private record Write(long ticketNanos, long admittedNanos) {
+  /** An admitted change. Changes with equal {@code sendTimeNanos} are from one sender, in order. */
+  private record Write(long sendTimeNanos, long admittedNanos) {
     /**
      * A client that repeats no request would fail whenever it uses an old connection, so only a
-     * newer ticket counts against it.
+     * newer send time counts against it.
      */
-    boolean mayOvertake(CommitTicket ticket) {
-      long boundNanos = ticket.getUsesShardClock() ? ticketNanos : admittedNanos;
-      return ticket.getNanos() != ticketNanos && ticket.getNanos() - boundNanos < 0;
+    boolean mayOvertake(CommitSendTime sendTime) {
+      long boundNanos = sendTime.getUsesShardClock() ? sendTimeNanos : admittedNanos;
+      return sendTime.getNanos() != sendTimeNanos && sendTime.getNanos() - boundNanos < 0;
     }
   }
 
@@ -61,27 +61,27 @@ final class CommitOrder {
   }
 
   /** Records a commit, or returns false if a later change may have written one of its ranges. */
-  boolean admitCommit(CommitTicket ticket, List<CommittedOffset> offsets, long nowNanos) {
-    if (isTopicChangedAfter(ticket)
+  boolean admitCommit(CommitSendTime sendTime, List<CommittedOffset> offsets, long nowNanos) {
+    if (isTopicChangedAfter(sendTime)
         || offsets.stream()
             .map(offset -> writesByRange.get(offset.getRangeIndex()))
-            .anyMatch(write -> write != null && write.mayOvertake(ticket))) {
+            .anyMatch(write -> write != null && write.mayOvertake(sendTime))) {
       return false;
     }
-    var write = new Write(ticket.getNanos(), nowNanos);
+    var write = new Write(sendTime.getNanos(), nowNanos);
     offsets.forEach(offset -> writesByRange.put(offset.getRangeIndex(), write));
     return true;
   }
 
   /** Returns whether no later change may have written a range. */
-  boolean allowsDeletion(CommitTicket ticket) {
-    return !isTopicChangedAfter(ticket)
-        && (ticket.getUsesShardClock()
-            || writesByRange.values().stream().noneMatch(write -> write.mayOvertake(ticket)));
+  boolean allowsDeletion(CommitSendTime sendTime) {
+    return !isTopicChangedAfter(sendTime)
+        && (sendTime.getUsesShardClock()
+            || writesByRange.values().stream().noneMatch(write -> write.mayOvertake(sendTime)));
   }
 
-  void recordDeletion(CommitTicket ticket, long nowNanos) {
-    deletion = new Write(ticket.getNanos(), nowNanos);
+  void recordDeletion(CommitSendTime sendTime, long nowNanos) {
+    deletion = new Write(sendTime.getNanos(), nowNanos);
   }
 
   void recordRecreation(long nowNanos) {
@@ -96,14 +96,14 @@ final class CommitOrder {
     return BASE_SIZE_BYTES + (long) WRITE_SIZE_BYTES * writesByRange.size();
   }
 
-  private boolean isTopicChangedAfter(CommitTicket ticket) {
-    return (takeover != null && takeover.mayOvertake(ticket))
+  private boolean isTopicChangedAfter(CommitSendTime sendTime) {
+    return (takeover != null && takeover.mayOvertake(sendTime))
         || (recreationNanos != null
-            && !ticket.getIsOfConnection()
-            && ticket.getNanos() - recreationNanos < 0)
-        || (deletion != null && deletion.mayOvertake(ticket))
+            && !sendTime.getIsOfConnection()
+            && sendTime.getNanos() - recreationNanos < 0)
+        || (deletion != null && deletion.mayOvertake(sendTime))
         || (memberCommitNanos != null
-            && !ticket.getUsesShardClock()
-            && ticket.getNanos() - memberCommitNanos < 0);
+            && !sendTime.getUsesShardClock()
+            && sendTime.getNanos() - memberCommitNanos < 0);
   }
 }

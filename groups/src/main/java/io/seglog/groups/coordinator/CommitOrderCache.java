@@ -7,7 +7,7 @@ import io.seglog.runtime.limits.LruCache;
 
 /**
  * Carries each {@link CommitOrder} from a closed offset session to the next one. A missing entry is
- * safe: the next session then refuses every ticket from before its start.
+ * safe: the next session then refuses every send time from before its start.
  */
 final class CommitOrderCache {
   private record Key(String group, String topic) {}

@@ -82,9 +82,9 @@ public record ConsumerMembership(HostedGroup group) {
       group.getTopics().recordAssignment(history.selectNewRanges(response.assignment()));
       history.addAssignment(response.assignment());
       member.assignmentHistory = history;
-      if (client.ticket() != null && request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
+      if (client.sendTime() != null && request.memberEpoch() == GroupMethods.JOIN_EPOCH) {
         // The member may get the epoch that a delayed commit from before its removal has.
-        member.commitOrder.recordTicket(client.ticket());
+        member.commitOrder.recordSendTime(client.sendTime());
       }
     }
     group

@@ -6,7 +6,7 @@ import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.MembershipVersion;
@@ -42,7 +42,7 @@ record CoordinatorContext(
     LongAdder refusedCommitCount,
     LongAdder fencedGroupCount,
     LongAdder failedGroupCount,
-    LongAdder withheldTopicCount) {
+    LongAdder unassignableTopicCount) {
 
   static final Failure MEMORY_EXHAUSTED =
       Failures.createOverloaded("the coordinator's groups would exceed group.memory.bytes", 1000);
@@ -97,19 +97,19 @@ record CoordinatorContext(
     return shards.environment().clock().getNanoTime();
   }
 
-  CommitTicket createTicket(long nanoTime) {
-    return CommitTicket.newBuilder()
+  CommitSendTime createSendTime(long nanoTime) {
+    return CommitSendTime.newBuilder()
         .setCoordinatorIncarnation(
             locator.membership().getLocalMember().identity().getIncarnation())
         .setNanos(nanoTime)
         .build();
   }
 
-  /** Returns whether {@code ticket} is a past time on this process's clock. */
-  boolean isLocalTicket(CommitTicket ticket) {
-    CommitTicket now = createTicket(getNanoTime());
-    return ticket.getCoordinatorIncarnation() == now.getCoordinatorIncarnation()
-        && now.getNanos() - ticket.getNanos() >= 0;
+  /** Returns whether {@code sendTime} is a past time on this process's clock. */
+  boolean isLocalSendTime(CommitSendTime sendTime) {
+    CommitSendTime now = createSendTime(getNanoTime());
+    return sendTime.getCoordinatorIncarnation() == now.getCoordinatorIncarnation()
+        && now.getNanos() - sendTime.getNanos() >= 0;
   }
 
   /** Opens a session for no members, which makes all stored ones outdated. */

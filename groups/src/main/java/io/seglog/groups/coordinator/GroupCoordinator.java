@@ -9,7 +9,7 @@ import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.ClassicLeaveRequest;
 import io.seglog.protocol.message.ClassicLeaveResponse;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -111,13 +111,15 @@ public final class GroupCoordinator {
   public void commitOffsets(
       GroupCommitRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
     if (!request.hasMember() && request.getTopicsCount() == 0) {
-      // A deletion needs its ticket also when there is no memory for the group.
+      // A deletion needs its send time also when there is no memory for the group.
       findGroup(
           request.getGroup(),
           result ->
               callback.accept(
                   result.map(_ ->
-                      GroupOffsetsResponse.newBuilder().setTicket(createCurrentTicket()).build())));
+                      GroupOffsetsResponse.newBuilder()
+                          .setSendTime(createCurrentSendTime())
+                          .build())));
       return;
     }
     acquireGroup(
@@ -125,7 +127,7 @@ public final class GroupCoordinator {
         Result.forwardFailure(
             callback,
             group -> {
-              if (needsTicket(group, request)) {
+              if (needsSendTime(group, request)) {
                 callback.accept(Result.ofFailure(CommitOrder.OVERTAKEN));
               } else {
                 new OffsetCommit(context, group, request).commitOffsets(callback);
@@ -161,16 +163,16 @@ public final class GroupCoordinator {
   }
 
   /**
-   * Returns the ticket of commits that were sent after {@code nanoTime} on this broker's clock.
+   * Returns the send time of commits that were sent after {@code nanoTime} on this broker's clock.
    * Thread-safe.
    */
-  public CommitTicket createTicket(long nanoTime) {
-    return context.createTicket(nanoTime);
+  public CommitSendTime createSendTime(long nanoTime) {
+    return context.createSendTime(nanoTime);
   }
 
-  /** Returns the ticket of requests that have not been sent yet. Thread-safe. */
-  public CommitTicket createCurrentTicket() {
-    return context.createTicket(context.getNanoTime());
+  /** Returns the send time of requests that have not been sent yet. Thread-safe. */
+  public CommitSendTime createCurrentSendTime() {
+    return context.createSendTime(context.getNanoTime());
   }
 
   /** Describes the members. The result has no summary if the group is not in memory. */
@@ -207,8 +209,8 @@ public final class GroupCoordinator {
   }
 
   /** As {@link GroupDeleter#deleteGroup}. */
-  public void deleteGroup(String name, CommitTicket ticket, Consumer<Result<Empty>> callback) {
-    deleter.deleteGroup(name, ticket, callback);
+  public void deleteGroup(String name, CommitSendTime sendTime, Consumer<Result<Empty>> callback) {
+    deleter.deleteGroup(name, sendTime, callback);
   }
 
   /**
@@ -242,12 +244,12 @@ public final class GroupCoordinator {
   }
 
   /** A native member's first commit here could be a delayed copy of one before its last. */
-  private static boolean needsTicket(HostedGroup group, GroupCommitRequest request) {
-    return !request.hasTicket()
+  private static boolean needsSendTime(HostedGroup group, GroupCommitRequest request) {
+    return !request.hasSendTime()
         && group
             .getMembers()
             .findMember(request.getMember().getMemberId())
-            .filter(member -> member.commitOrder.needsTicket())
+            .filter(member -> member.commitOrder.needsSendTime())
             .isPresent();
   }
 

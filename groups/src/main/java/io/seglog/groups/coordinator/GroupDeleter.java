@@ -5,7 +5,7 @@ import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -42,9 +42,9 @@ final class GroupDeleter {
 
   /**
    * Deletes the offsets of a group without members. It needs every shard, since any may hold some.
-   * Fails with {@code STALE_EPOCH} if they may have changed after {@code ticket}.
+   * Fails with {@code STALE_EPOCH} if they may have changed after {@code sendTime}.
    */
-  void deleteGroup(String name, CommitTicket ticket, Consumer<Result<Empty>> callback) {
+  void deleteGroup(String name, CommitSendTime sendTime, Consumer<Result<Empty>> callback) {
     findEmptyGroup(
         name,
         callback,
@@ -57,7 +57,7 @@ final class GroupDeleter {
                         findEmptyGroup(
                             name,
                             callback,
-                            hosted -> deleteEmptyGroup(name, ticket, hosted, callback)))));
+                            hosted -> deleteEmptyGroup(name, sendTime, hosted, callback)))));
   }
 
   private void findEmptyGroup(
@@ -105,7 +105,7 @@ final class GroupDeleter {
 
   private void deleteEmptyGroup(
       String name,
-      CommitTicket ticket,
+      CommitSendTime sendTime,
       Optional<HostedGroup> hosted,
       Consumer<Result<Empty>> callback) {
     boolean wasListed = hosted.flatMap(GroupDescriptions::summarizeGroup).isPresent();
@@ -113,7 +113,7 @@ final class GroupDeleter {
     hosted.ifPresent(HostedGroup::discardGroup);
     deleteEntries(
         name,
-        ticket,
+        sendTime,
         result -> {
           deletingNames.remove(name);
           callback.accept(
@@ -131,7 +131,8 @@ final class GroupDeleter {
   }
 
   /** Reports whether there were offsets. */
-  private void deleteEntries(String name, CommitTicket ticket, Consumer<Result<Boolean>> callback) {
+  private void deleteEntries(
+      String name, CommitSendTime sendTime, Consumer<Result<Boolean>> callback) {
     context
         .shards()
         .listAllEntries(
@@ -154,7 +155,7 @@ final class GroupDeleter {
                       (entry, done) -> openEntry(entry, openEntries, done),
                       Result.forwardFailure(
                           finish,
-                          _ -> deleteOffsets(name, openEntries, hasOffsets, ticket, finish)));
+                          _ -> deleteOffsets(name, openEntries, hasOffsets, sendTime, finish)));
                 }));
   }
 
@@ -195,13 +196,13 @@ final class GroupDeleter {
       String name,
       List<OpenEntry> entries,
       boolean hasOffsets,
-      CommitTicket ticket,
+      CommitSendTime sendTime,
       Consumer<Result<Empty>> callback) {
     List<OffsetSession> sessions = entries.stream().map(OpenEntry::session).toList();
     boolean isCurrent =
-        context.isLocalTicket(ticket)
-            && (entries.stream().allMatch(entry -> entry.order().allowsDeletion(ticket))
-                || refusedDeletions.allowsDeletion(name, sessions, ticket));
+        context.isLocalSendTime(sendTime)
+            && (entries.stream().allMatch(entry -> entry.order().allowsDeletion(sendTime))
+                || refusedDeletions.allowsDeletion(name, sessions, sendTime));
     if (!isCurrent) {
       refusedDeletions.recordRefusal(name, sessions, context.getNanoTime());
       callback.accept(hasOffsets ? Result.ofFailure(CommitOrder.OVERTAKEN) : Result.DONE);
@@ -210,7 +211,7 @@ final class GroupDeleter {
     FanOut.<OpenEntry, Empty>collectResults(
         entries,
         (entry, done) -> {
-          entry.order().recordDeletion(ticket, context.getNanoTime());
+          entry.order().recordDeletion(sendTime, context.getNanoTime());
           entry.session().deleteOffsets(done);
         },
         result -> callback.accept(result.flatMap(_ -> Result.DONE)));

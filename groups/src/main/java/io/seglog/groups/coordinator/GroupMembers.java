@@ -52,7 +52,7 @@ final class GroupMembers {
     final long createdAtNanos;
 
     /** The subscribed topics that a classic member's last assignment had to omit. */
-    Set<String> withheldTopics = Set.of();
+    Set<String> unassignableTopics = Set.of();
 
     /**
      * The topics that were deleted since a classic member's last assignment. The member knows them
@@ -237,7 +237,7 @@ final class GroupMembers {
     for (MemberState member : membersById.values()) {
       if (member.hasClassicAssignment
           && member.subscription.topics().contains(name)
-          && !member.withheldTopics.contains(name)) {
+          && !member.unassignableTopics.contains(name)) {
         member.deletedTopics.add(name);
       }
     }
@@ -302,7 +302,7 @@ final class GroupMembers {
             .addAllTopics(member.subscription.topics())
             .setPattern(member.subscription.pattern())
             .setSizeBytes(member.subscription.sizeBytes())
-            .addAllWithheldTopics(member.withheldTopics)
+            .addAllUnassignableTopics(member.unassignableTopics)
             .addAllUnassignedTopics(member.unassignedTopics)
             .addAllDeletedTopics(member.deletedTopics)
             .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
@@ -327,7 +327,7 @@ final class GroupMembers {
             snapshot.getPattern(),
             snapshot.getSizeBytes()));
     MemberState member = getMember(snapshot.getMemberId());
-    member.withheldTopics = new TreeSet<>(snapshot.getWithheldTopicsList());
+    member.unassignableTopics = new TreeSet<>(snapshot.getUnassignableTopicsList());
     member.unassignedTopics = new TreeSet<>(snapshot.getUnassignedTopicsList());
     member.deletedTopics.addAll(snapshot.getDeletedTopicsList());
     member.absentIndexesByTopic.putAll(snapshot.getAbsentIndexesByTopicMap());

@@ -147,7 +147,7 @@ final class GroupPersistence implements GroupWriter.Source {
         .getTopics()
         .awaitTopics(
             content.topics().stream()
-                .filter(topic -> !topic.getIsWithheld())
+                .filter(topic -> !topic.getIsUnassignable())
                 .map(topic -> topic.getSummary().getName())
                 .toList(),
             () -> {

@@ -152,8 +152,8 @@ final class GroupTopics {
   }
 
   /**
-   * Returns whether {@code names} would not fit even without other groups. Otherwise a withheld
-   * topic only waits for those to free memory.
+   * Returns whether {@code names} would not fit even without other groups. Otherwise an
+   * unassignable topic only waits for those to free memory.
    */
   boolean isAnyOversized(Collection<String> names) {
     long missingBytes =
@@ -173,7 +173,7 @@ final class GroupTopics {
         .anyMatch(name -> trackTopic(name).getState() instanceof TopicState.Loading);
   }
 
-  Set<String> selectWithheldTopics(Collection<String> names) {
+  Set<String> selectUnassignableTopics(Collection<String> names) {
     return names.stream()
         .filter(name -> !trackTopic(name).getGate().isAssignable())
         .collect(Collectors.toSet());
@@ -184,7 +184,7 @@ final class GroupTopics {
    * discard its positions. Where none is stored, {@code auto.offset.reset=latest} would then skip
    * records, and where only a start is stored, the member would read records again.
    */
-  boolean defersWithholding(Collection<String> names, boolean toleratesUnavailableRanges) {
+  boolean defersRevocation(Collection<String> names, boolean toleratesUnavailableRanges) {
     return names.stream().map(this::trackTopic).allMatch(TrackedTopic::isShardUnavailable)
         && topicsByName.values().stream()
             .anyMatch(topic ->
@@ -405,9 +405,9 @@ final class GroupTopics {
     } else if (group.getMemory().exceedsChildLimit(growthBytes)) {
       oversizedPatterns.add(pattern);
     } else {
-      context.withheldTopicCount().add(newTopics.size());
+      context.unassignableTopicCount().add(newTopics.size());
       LOG.warn(
-          "topicCount={} topics of pattern {} are withheld from group {}: {}",
+          "topicCount={} topics of pattern {} are unassignable in group {}: {}",
           newTopics.size(),
           Failures.quoteText(pattern),
           Failures.quoteText(group.getName()),

@@ -5,7 +5,7 @@ import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.Empty;
@@ -30,7 +30,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       return;
     }
     // Checked before any session opens, so that a removed member cannot fence another coordinator.
-    Result<Empty> admission = runCheck(this::checkRequest).flatMap(_ -> admitMemberTicket());
+    Result<Empty> admission = runCheck(this::checkRequest).flatMap(_ -> admitMemberSendTime());
     if (admission.isFailure()) {
       callback.accept(Result.ofFailure(admission.getFailure()));
       return;
@@ -68,7 +68,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         topics -> {
           var response = GroupOffsetsResponse.newBuilder().addAllTopics(topics);
           if (!request.hasMember()) {
-            response.setTicket(context.createTicket(context.getNanoTime()));
+            response.setSendTime(context.createSendTime(context.getNanoTime()));
           }
           callback.accept(Result.ofValue(response.build()));
         });
@@ -96,14 +96,14 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                 request.getTopicsList().stream().map(TopicOffsets::getTopic).toList()));
   }
 
-  private Result<Empty> admitMemberTicket() {
+  private Result<Empty> admitMemberSendTime() {
     if (!request.hasMember()
-        || !request.hasTicket()
+        || !request.hasSendTime()
         || group
             .getMembers()
             .getMember(request.getMember().getMemberId())
             .commitOrder
-            .admitCommit(request.getTicket())) {
+            .admitCommit(request.getSendTime())) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
@@ -208,7 +208,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       }
       callback.accept(
           Result.ofFailure(
-              selectWithheldTopicError(),
+              selectUnassignableTopicError(),
               "topic %s is unassignable in the group: %s"
                   .formatted(
                       Failures.quoteText(offsets.getTopic()), result.getFailure().getMessage())));
@@ -231,7 +231,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             .filter(member -> member.needsUnmodifiedAssignment)
             .filter(member ->
                 member.deletedTopics.contains(topic.getName())
-                    || (topic.isAbsent() && member.withheldTopics.contains(topic.getName())))
+                    || (topic.isAbsent() && member.unassignableTopics.contains(topic.getName())))
             .isPresent();
   }
 
@@ -269,10 +269,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       return Result.ofFailure(HostedGroup.AWAITING_MEMBERS);
     }
     long nowNanos = context.getNanoTime();
-    CommitTicket ticket =
-        request.hasTicket() ? request.getTicket() : context.createTicket(nowNanos);
-    if (context.isLocalTicket(ticket)
-        && writer.getCommitOrder().admitCommit(ticket, offsets, nowNanos)) {
+    CommitSendTime sendTime =
+        request.hasSendTime() ? request.getSendTime() : context.createSendTime(nowNanos);
+    if (context.isLocalSendTime(sendTime)
+        && writer.getCommitOrder().admitCommit(sendTime, offsets, nowNanos)) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
@@ -292,10 +292,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             ? !member.mayRejoin
                 && !member.needsUnmodifiedAssignment
                 && member.deletedTopics.isEmpty()
-                && !member.withheldTopics.contains(topic.getName())
+                && !member.unassignableTopics.contains(topic.getName())
                 && group
                     .getTopics()
-                    .defersWithholding(
+                    .defersRevocation(
                         List.of(topic.getName()), /* toleratesUnavailableRanges= */ false)
             : topic.getGate().getAction() == AssignmentGate.Action.PIN
                 && topic.hasUnknownPosition();
@@ -308,17 +308,17 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
   }
 
   /** Kafka's KIP-848 consumer treats {@code REBALANCE_IN_PROGRESS} as a fatal error of a commit. */
-  private ErrorCode selectWithheldTopicError() {
+  private ErrorCode selectUnassignableTopicError() {
     String memberId = request.getMember().getMemberId();
     return group.getMembers().usesKafkaConsumerProtocol(memberId)
         ? ErrorCode.UNKNOWN_MEMBER
         : GroupErrors.toFailure(
-                refuseWithheldTopic(group.getMembers().getMember(memberId)).exception())
+                refuseUnassignableTopic(group.getMembers().getMember(memberId)).exception())
             .getCode();
   }
 
   /** As after a deletion, the member must drop its positions without a commit. */
-  private static Errors refuseWithheldTopic(GroupMembers.MemberState member) {
+  private static Errors refuseUnassignableTopic(GroupMembers.MemberState member) {
     return member.refuseDeletedTopic();
   }
 
@@ -353,9 +353,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       if (member.deletedTopics.contains(topic.name())) {
         throw createDeletedTopicException(topic.name());
       }
-      if (member.withheldTopics.contains(topic.name())) {
-        throw refuseWithheldTopic(member)
-            .exception("topic " + topic.name() + " was withheld from the member's last assignment");
+      if (member.unassignableTopics.contains(topic.name())) {
+        throw refuseUnassignableTopic(member)
+            .exception(
+                "topic " + topic.name() + " was unassignable at the member's last assignment");
       }
       checkAssignmentHistory(request.getMember().getMemberId(), topic, offsets.getOffsetsList());
     } else if (isInitialization(offsets)) {
@@ -369,9 +370,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     } else if (group.hasMembers()) {
       // A native reset starts without offsets. So can a Kafka deletion, if all its ranges are
       // absent.
-      boolean requestsResetTicket =
+      boolean requestsResetSendTime =
           offsets.getOffsetsCount() == 0 && !request.getSkipsAbsentRanges();
-      if (requestsResetTicket
+      if (requestsResetSendTime
           || offsets.getOffsetsList().stream().anyMatch(CommittedOffset::hasOffset)) {
         throw GroupErrors.toException(GroupDeleter.createNotEmptyFailure(group.getName()));
       }

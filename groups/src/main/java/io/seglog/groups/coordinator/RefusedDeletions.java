@@ -1,7 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.metadata.offsets.OffsetSession;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import java.util.List;
@@ -29,11 +29,11 @@ final class RefusedDeletions {
             environment, Math.max(ENTRY_SIZE_BYTES, maxSizeBytes), _ -> ENTRY_SIZE_BYTES);
   }
 
-  /** Returns whether {@code ticket} follows a refusal since which no offset has changed. */
-  boolean allowsDeletion(String group, List<OffsetSession> sessions, CommitTicket ticket) {
+  /** Returns whether {@code sendTime} follows a refusal since which no offset has changed. */
+  boolean allowsDeletion(String group, List<OffsetSession> sessions, CommitSendTime sendTime) {
     Refusal refusal = refusalsByGroup.findValue(group);
     return refusal != null
-        && ticket.getNanos() - refusal.nanos() >= 0
+        && sendTime.getNanos() - refusal.nanos() >= 0
         && refusal.digest() == computeDigest(sessions, OffsetSession::getPreviousEpoch);
   }
 

@@ -238,7 +238,7 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   StoredTopic toStoredTopic() {
     var stored =
         StoredTopic.newBuilder()
-            .setIsWithheld(gate.getAction() == AssignmentGate.Action.REVOKE)
+            .setIsUnassignable(gate.getAction() == AssignmentGate.Action.REVOKE)
             .setAwaitsRecreation(gate.hasRecreationReport())
             .setHasUnknownPosition(hasUnknownPosition);
     stored.getSummaryBuilder().setName(name);
@@ -258,7 +258,7 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
       hasUnknownPosition = stored.getHasUnknownPosition();
       lastRangeCount = stored.getSummary().getRangeCount();
       resolver.reserveMemory(lastRangeCount);
-      if (stored.getIsWithheld()) {
+      if (stored.getIsUnassignable()) {
         resolver.restoreOutage(RESTORED_OUTAGE);
       }
       TopicId topicId = TopicId.fromKey(stored.getSummary().getTopicId());
@@ -311,7 +311,7 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     if (state instanceof TopicState.Open(OpenTopic open)) {
       recordOpenTopic(open);
     } else if (state.getFailureCount() == AssignmentGate.FAILURES_UNTIL_UNASSIGNABLE) {
-      context.withheldTopicCount().increment();
+      context.unassignableTopicCount().increment();
       LOG.warn(
           "topic {} is unassignable in group {}: {}",
           Failures.quoteText(name),

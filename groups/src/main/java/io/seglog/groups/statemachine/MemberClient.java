@@ -1,7 +1,7 @@
 package io.seglog.groups.statemachine;
 
 import io.netty.util.NetUtil;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import java.net.InetAddress;
 import org.apache.kafka.common.security.auth.KafkaPrincipal;
 import org.apache.kafka.common.security.auth.SecurityProtocol;
@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host an IP address, or any other text if it is unknown
  * @param requestVersion the version of the Kafka request
- * @param ticket the start of the Kafka connection
+ * @param sendTime the start of the Kafka connection
  */
 public record MemberClient(
-    String clientId, String host, int requestVersion, @Nullable CommitTicket ticket)
+    String clientId, String host, int requestVersion, @Nullable CommitSendTime sendTime)
     implements AuthorizableRequestContext {
   public MemberClient(String clientId, String host, int requestVersion) {
     this(clientId, host, requestVersion, null);

@@ -17,7 +17,7 @@ class ClassicPayloadsTest {
   private static final byte[] MALFORMED = {0, 1, 0x7f};
 
   @Test
-  void removesOnlyWithheldTopicsFromAssignment() {
+  void removesOnlyUnassignableTopicsFromAssignment() {
     byte[] payload =
         Utils.toArray(
             ConsumerProtocol.serializeAssignment(
@@ -49,7 +49,7 @@ class ClassicPayloadsTest {
   }
 
   @Test
-  void removesEveryPartitionOfStreamsTaskWithWithheldInput() {
+  void removesEveryPartitionOfStreamsTaskWithUnassignableInput() {
     byte[] payload = encodeStreamsAssignment(List.of("c", "a", "b"), 0, 1, 0);
 
     assertThat(ClassicPayloads.removeTopics(payload, Set.of("a"), true))

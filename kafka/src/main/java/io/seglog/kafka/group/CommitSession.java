@@ -2,7 +2,7 @@ package io.seglog.kafka.group;
 
 import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
@@ -10,29 +10,29 @@ import io.seglog.protocol.message.TopicOffsets;
 import java.util.function.Consumer;
 
 /**
- * Gives tickets to the commits and deletions that one connection sends. A client that times out
- * opens a new connection, so its later commits have later tickets. Confined to the control loop.
+ * Gives send times to the commits and deletions that one connection sends. A client that times out
+ * opens a new connection, so its later commits have later send times. Confined to the control loop.
  */
 final class CommitSession {
   private final GroupCoordinator coordinator;
 
   private final Runnable connectionCloser;
-  private CommitTicket ticket;
-  private boolean isTicketRenewed;
+  private CommitSendTime sendTime;
+  private boolean isSendTimeRenewed;
 
-  /** {@code ticket} is of the time at which the connection opened. */
-  CommitSession(GroupCoordinator coordinator, CommitTicket ticket, Runnable connectionCloser) {
+  /** {@code sendTime} is of the time at which the connection opened. */
+  CommitSession(GroupCoordinator coordinator, CommitSendTime sendTime, Runnable connectionCloser) {
     this.coordinator = coordinator;
-    this.ticket = ticket;
+    this.sendTime = sendTime;
     this.connectionCloser = connectionCloser;
   }
 
   void commitOffsets(
       GroupCommitRequest.Builder commit, Consumer<Result<GroupOffsetsResponse>> callback) {
     coordinator.commitOffsets(
-        commit.setTicket(ticket).build(),
+        commit.setSendTime(sendTime).build(),
         result -> {
-          if (result.isSuccess() && result.getValue().hasTicket()) {
+          if (result.isSuccess() && result.getValue().hasSendTime()) {
             handleResponse(result.getValue());
           } else if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
             connectionCloser.run();
@@ -41,11 +41,11 @@ final class CommitSession {
         });
   }
 
-  CommitTicket getTicket() {
-    return ticket;
+  CommitSendTime getSendTime() {
+    return sendTime;
   }
 
-  /** Makes the client continue on a new connection, which has a later ticket. */
+  /** Makes the client continue on a new connection, which has a later send time. */
   void closeConnection() {
     connectionCloser.run();
   }
@@ -55,12 +55,12 @@ final class CommitSession {
         .anyMatch(topic -> topic.getFailure().getCode() == ErrorCode.STALE_EPOCH)) {
       // Only a client that still waits for the commit repeats it, on a new connection.
       connectionCloser.run();
-    } else if (ticket.getUsesShardClock()
-        && !isTicketRenewed
+    } else if (sendTime.getUsesShardClock()
+        && !isSendTimeRenewed
         && response.getTopicsList().stream().noneMatch(TopicOffsets::hasFailure)) {
       // The connection may live for days, and its start would lose against every other client.
-      ticket = ticket.toBuilder().setNanos(response.getTicket().getNanos()).build();
-      isTicketRenewed = true;
+      sendTime = sendTime.toBuilder().setNanos(response.getSendTime().getNanos()).build();
+      isSendTimeRenewed = true;
     }
   }
 }

@@ -51,6 +51,6 @@ record CoordinatorRetries<R>(
   }
 
   private long getNanoTime() {
-    return groups.getLocalCoordinator().createCurrentTicket().getNanos();
+    return groups.getLocalCoordinator().createCurrentSendTime().getNanos();
   }
 }

@@ -4,7 +4,7 @@ import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ForwardedGroupRequest;
 import io.seglog.protocol.message.ForwardedGroupResponse;
@@ -21,11 +21,11 @@ public record ForwardedRequestHandler(GroupService groups, MemoryBudget requestM
   public void handleRequest(
       ForwardedGroupRequest forwarded, Consumer<Result<ForwardedGroupResponse>> callback) {
     var response = ForwardedGroupResponse.newBuilder();
-    CommitTicket currentTicket = groups.getLocalCoordinator().createCurrentTicket();
-    if (!forwarded.hasConnectionTicket()
-        || forwarded.getConnectionTicket().getCoordinatorIncarnation()
-            != currentTicket.getCoordinatorIncarnation()) {
-      callback.accept(Result.ofValue(response.setCurrentTicket(currentTicket).build()));
+    CommitSendTime currentSendTime = groups.getLocalCoordinator().createCurrentSendTime();
+    if (!forwarded.hasConnectionSendTime()
+        || forwarded.getConnectionSendTime().getCoordinatorIncarnation()
+            != currentSendTime.getCoordinatorIncarnation()) {
+      callback.accept(Result.ofValue(response.setCurrentSendTime(currentSendTime).build()));
       return;
     }
     MemoryBudget.Reservation reservation = requestMemory.openReservation();
@@ -42,11 +42,11 @@ public record ForwardedRequestHandler(GroupService groups, MemoryBudget requestM
             forwarded.getClientId(),
             forwarded.getClientHost(),
             version,
-            forwarded.getConnectionTicket());
+            forwarded.getConnectionSendTime());
     Runnable connectionCloser = () -> response.setClosesConnection(true);
     var session =
         new CommitSession(
-            groups.getLocalCoordinator(), forwarded.getCommitTicket(), connectionCloser);
+            groups.getLocalCoordinator(), forwarded.getCommitSendTime(), connectionCloser);
     new CoordinatorRequestHandler(
             groups,
             ClientProfile.DEFAULT,

@@ -110,7 +110,7 @@ record GroupAdminHandler(GroupService groups) {
                 .getLocalCoordinator()
                 .deleteGroup(
                     name,
-                    session.getTicket(),
+                    session.getSendTime(),
                     result -> {
                       short errorCode = getErrorCode(result);
                       if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {

@@ -11,7 +11,7 @@ import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.gateway.GatewaySelector;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -111,7 +111,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
             call.getHeader().clientId(),
             connection.getRemoteAddress().host(),
             call.getVersion(),
-            groups.getLocalCoordinator().createTicket(connection.getStartNanos()));
+            groups.getLocalCoordinator().createSendTime(connection.getStartNanos()));
     CommitSession session =
         GroupRequests.changesOffsets(call.getRequest()) ? getCommitSession(call) : null;
     return new CoordinatorRequestHandler(
@@ -165,7 +165,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
     var forwarder =
         new GroupForwarder(
             context.broker(),
-            new ConnectionTickets(connection.getStartNanos(), findCommitStartNanos(call)),
+            new ConnectionSendTimes(connection.getStartNanos(), findCommitStartNanos(call)),
             createCloser(call));
     connection.addCloseListener(forwarder::close);
     return forwarder;
@@ -178,15 +178,15 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
   private CommitSession createCommitSession(KafkaCall<?> call) {
     KafkaConnection connection = call.getConnection();
     GroupCoordinator coordinator = context.broker().groups().getLocalCoordinator();
-    CommitTicket.Builder ticket =
-        coordinator.createTicket(findCommitStartNanos(call)).toBuilder()
+    CommitSendTime.Builder sendTime =
+        coordinator.createSendTime(findCommitStartNanos(call)).toBuilder()
             .setIsOfConnection(true)
             .setUsesShardClock(!connection.getProfile().repeatsAdminRequests());
     if (!connection.getProfile().handlesAllRetries()) {
       // The others share a connection with their fetches, so it predates a move of the group.
-      ticket.setFirstCommitNanos(coordinator.createCurrentTicket().getNanos());
+      sendTime.setFirstCommitNanos(coordinator.createCurrentSendTime().getNanos());
     }
-    return new CommitSession(coordinator, ticket.build(), createCloser(call));
+    return new CommitSession(coordinator, sendTime.build(), createCloser(call));
   }
 
   /**

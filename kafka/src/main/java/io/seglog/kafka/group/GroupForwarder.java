@@ -44,16 +44,16 @@ final class GroupForwarder {
 
   private final BrokerServices broker;
   private final GroupService groups;
-  private final ConnectionTickets tickets;
+  private final ConnectionSendTimes sendTimes;
   private final Runnable connectionCloser;
   private final ConcurrencyLimiter requestQueue;
   private boolean closesConnection;
   private boolean isLastCommitRefused;
   private volatile boolean isClosed;
 
-  GroupForwarder(BrokerServices broker, ConnectionTickets tickets, Runnable connectionCloser) {
+  GroupForwarder(BrokerServices broker, ConnectionSendTimes sendTimes, Runnable connectionCloser) {
     this.broker = broker;
-    this.tickets = tickets;
+    this.sendTimes = sendTimes;
     this.connectionCloser = connectionCloser;
     groups = broker.groups();
     requestQueue = new ConcurrencyLimiter(broker.controlLoop(), 1);
@@ -182,7 +182,7 @@ final class GroupForwarder {
           if (request instanceof OffsetCommitRequest
               && result.isSuccess()
               && result.getValue().errorCounts().keySet().equals(Set.of(Errors.NONE))) {
-            tickets.recordSuccessfulCommit(startNanos);
+            sendTimes.recordSuccessfulCommit(startNanos);
           }
           callback.accept(
               GroupRequests.createResponse(
@@ -203,7 +203,7 @@ final class GroupForwarder {
             .admitConnection(
                 commit.groupId(),
                 List.of(COMMIT_ID_PREFIX + commit.memberId()),
-                tickets.getStartNanos());
+                sendTimes.getStartNanos());
   }
 
   private Result<Member> findCoordinator(String name) {
@@ -220,25 +220,27 @@ final class GroupForwarder {
       AbstractRequest request,
       Consumer<Result<AbstractResponse>> callback) {
     ForwardedGroupRequest.Builder forwarded = origin.fields().toBuilder();
-    tickets.addTickets(forwarded, coordinator.getBrokerId(), origin.lastResponseNanos());
-    boolean hasTickets = forwarded.hasConnectionTicket();
-    if (hasTickets) {
+    sendTimes.addSendTimes(forwarded, coordinator.getBrokerId(), origin.lastResponseNanos());
+    boolean hasSendTimes = forwarded.hasConnectionSendTime();
+    if (hasSendTimes) {
       forwarded.setBody(GroupRequests.encodeMessage(request.data(), request.version()));
     }
     new CoordinatorCaller(broker)
         .callCoordinator(
             coordinator,
             forwarded,
-            hasTickets && GroupRequests.awaitsMembers(request),
+            hasSendTimes && GroupRequests.awaitsMembers(request),
             () -> isClosed,
             result -> {
               if (result.isFailure()) {
-                tickets.recordUnansweredRequest();
+                sendTimes.recordUnansweredRequest();
                 broker.links().reportFailure(coordinator.getBrokerId(), result.getFailure());
                 callback.accept(Result.ofFailure(result.getFailure()));
-              } else if (result.getValue().hasCurrentTicket()) {
-                tickets.recordClock(
-                    coordinator.getBrokerId(), result.getValue().getCurrentTicket(), getNanoTime());
+              } else if (result.getValue().hasCurrentSendTime()) {
+                sendTimes.recordClock(
+                    coordinator.getBrokerId(),
+                    result.getValue().getCurrentSendTime(),
+                    getNanoTime());
                 sendRequest(coordinator, origin, request, callback);
               } else {
                 callback.accept(handleResponse(request, result.getValue()));

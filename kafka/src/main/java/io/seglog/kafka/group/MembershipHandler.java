@@ -39,7 +39,7 @@ record MembershipHandler(
   void handleRequest(AbstractRequest request, Consumer<Result<ApiMessage>> callback) {
     GroupCoordinator coordinator = groups.getLocalCoordinator();
     String name = GroupRequests.getGroupName(request);
-    long connectionStartNanos = requireNonNull(client.ticket()).getNanos();
+    long connectionStartNanos = requireNonNull(client.sendTime()).getNanos();
     if (!coordinator
         .getMemberConnections()
         .admitConnection(name, listMemberIds(request), connectionStartNanos)) {

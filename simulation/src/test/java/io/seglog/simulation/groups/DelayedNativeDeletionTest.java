@@ -33,15 +33,15 @@ class DelayedNativeDeletionTest {
   }
 
   @Test
-  void refusesDeletionWhoseTicketPrecedesCommit() {
-    var ticketRequest = GroupCommitRequest.newBuilder().setGroup(GroupCluster.GROUP).build();
+  void refusesDeletionWhoseSendTimePrecedesCommit() {
+    var sendTimeRequest = GroupCommitRequest.newBuilder().setGroup(GroupCluster.GROUP).build();
     GroupName deletion =
         NAME.toBuilder()
-            .setTicket(
+            .setSendTime(
                 cluster
-                    .callMethod(GroupMethods.COMMIT_OFFSETS, ticketRequest)
+                    .callMethod(GroupMethods.COMMIT_OFFSETS, sendTimeRequest)
                     .getValue()
-                    .getTicket())
+                    .getSendTime())
             .build();
     assertThat(cluster.callMethod(GroupMethods.DELETE_GROUP, deletion).isSuccess()).isTrue();
     cluster.sendCommit(null, TOPIC, 2);
@@ -52,7 +52,7 @@ class DelayedNativeDeletionTest {
   }
 
   @Test
-  void refusesDeletionWithoutTicketWhoseConnectionPrecedesCommit() {
+  void refusesDeletionWithoutSendTimeWhoseConnectionPrecedesCommit() {
     var rpc =
         new RpcNode(
             cluster.brokers.addClient(TIMEOUT).getEnvironment(), Hello.getDefaultInstance());
@@ -72,8 +72,8 @@ class DelayedNativeDeletionTest {
   @Test
   void refusesCopyOfResetInRecreatedTopic() {
     var reset = GroupCommitRequest.newBuilder().setGroup(GroupCluster.GROUP);
-    reset.setTicket(
-        cluster.callMethod(GroupMethods.COMMIT_OFFSETS, reset.build()).getValue().getTicket());
+    reset.setSendTime(
+        cluster.callMethod(GroupMethods.COMMIT_OFFSETS, reset.build()).getValue().getSendTime());
     reset.addTopicsBuilder().setTopic(TOPIC).addOffsetsBuilder().setOffset(100);
     assertThat(
             GroupCluster.findError(cluster.callMethod(GroupMethods.COMMIT_OFFSETS, reset.build())))

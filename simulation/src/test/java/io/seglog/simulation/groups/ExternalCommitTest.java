@@ -73,8 +73,8 @@ class ExternalCommitTest {
         GroupCommitRequest.newBuilder()
             .setGroup(GroupCluster.GROUP)
             .addTopics(TopicOffsets.newBuilder().setTopic(TOPIC));
-    request.setTicket(
-        cluster.callMethod(GroupMethods.COMMIT_OFFSETS, request.build()).getValue().getTicket());
+    request.setSendTime(
+        cluster.callMethod(GroupMethods.COMMIT_OFFSETS, request.build()).getValue().getSendTime());
     request.getTopicsBuilder(0).addOffsetsBuilder().setOffset(1);
     cluster.sendCommit(null, TOPIC, 2);
 

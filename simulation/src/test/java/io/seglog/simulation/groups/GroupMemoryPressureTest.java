@@ -92,12 +92,12 @@ class GroupMemoryPressureTest {
   private GroupName createDeletion() {
     return GroupName.newBuilder()
         .setGroup(GroupCluster.GROUP)
-        .setTicket(
+        .setSendTime(
             cluster
                 .callMethod(
                     GroupMethods.COMMIT_OFFSETS, createCommit(GroupCluster.GROUP, List.of()))
                 .getValue()
-                .getTicket())
+                .getSendTime())
         .build();
   }
 

@@ -394,7 +394,7 @@ class KafkaMembershipTest {
     request.getMemberBuilder().setMemberId(member.memberId()).setEpoch(member.generationId());
     request.addTopicsBuilder().setTopic("clicks").addOffsetsBuilder().setOffset(offset);
     GroupCoordinator local = cluster.getGroupService().getLocalCoordinator();
-    request.setTicket(local.createCurrentTicket());
+    request.setSendTime(local.createCurrentSendTime());
     return GroupCluster.findError(
         cluster.simulator.awaitResult(callback -> local.commitOffsets(request.build(), callback)));
   }

@@ -145,7 +145,7 @@ class ShardOutageClientsTest {
 
   /** Streams survives only this refusal of a commit. */
   @Test
-  void fencesStreamsMemberThatCommitsWithheldTopic() {
+  void fencesStreamsMemberThatCommitsUnassignableTopic() {
     ClassicMember member = createMember(JAVA);
     syncStreamsMember(member, encodeAssignment(ByteBuffer.allocate(0)));
 

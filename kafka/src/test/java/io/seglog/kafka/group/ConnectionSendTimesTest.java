@@ -2,24 +2,24 @@ package io.seglog.kafka.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ForwardedGroupRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ConnectionTicketsTest {
+class ConnectionSendTimesTest {
   private static final int BROKER_ID = 1;
   private static final long OFFSET_NANOS = 5000;
 
-  private final ConnectionTickets tickets = new ConnectionTickets(100, 90);
+  private final ConnectionSendTimes sendTimes = new ConnectionSendTimes(100, 90);
 
   @Test
-  void addsNoTicketForUnknownClock() {
+  void addsNoSendTimeForUnknownClock() {
     recordClock(7, 0);
 
-    assertThat(createRequest(BROKER_ID + 1).hasConnectionTicket()).isFalse();
+    assertThat(createRequest(BROKER_ID + 1).hasConnectionSendTime()).isFalse();
   }
 
   @ParameterizedTest
@@ -28,9 +28,9 @@ class ConnectionTicketsTest {
     recordClock(7, responseDelayNanos);
 
     ForwardedGroupRequest request = createRequest(BROKER_ID);
-    assertThat(request.getConnectionTicket().getNanos())
+    assertThat(request.getConnectionSendTime().getNanos())
         .isEqualTo(100 + OFFSET_NANOS - responseDelayNanos);
-    assertThat(request.getCommitTicket().getNanos())
+    assertThat(request.getCommitSendTime().getNanos())
         .isEqualTo(90 + OFFSET_NANOS - responseDelayNanos);
   }
 
@@ -40,9 +40,9 @@ class ConnectionTicketsTest {
     recordClock(7, 0);
     recordClock(incarnation, 400);
 
-    CommitTicket ticket = createRequest(BROKER_ID).getConnectionTicket();
-    assertThat(ticket.getCoordinatorIncarnation()).isEqualTo(incarnation);
-    assertThat(ticket.getNanos()).isEqualTo(100 + OFFSET_NANOS - expectedErrorNanos);
+    CommitSendTime sendTime = createRequest(BROKER_ID).getConnectionSendTime();
+    assertThat(sendTime.getCoordinatorIncarnation()).isEqualTo(incarnation);
+    assertThat(sendTime.getNanos()).isEqualTo(100 + OFFSET_NANOS - expectedErrorNanos);
   }
 
   @Test
@@ -50,36 +50,37 @@ class ConnectionTicketsTest {
     recordClock(7, 0);
     ForwardedGroupRequest unanswered = createRequest(BROKER_ID);
 
-    tickets.recordUnansweredRequest();
+    sendTimes.recordUnansweredRequest();
 
     ForwardedGroupRequest next = createRequest(BROKER_ID);
-    assertThat(next.getConnectionTicket().getNanos())
-        .isGreaterThan(unanswered.getConnectionTicket().getNanos());
-    assertThat(next.getCommitTicket().getNanos())
-        .isGreaterThan(unanswered.getCommitTicket().getNanos());
+    assertThat(next.getConnectionSendTime().getNanos())
+        .isGreaterThan(unanswered.getConnectionSendTime().getNanos());
+    assertThat(next.getCommitSendTime().getNanos())
+        .isGreaterThan(unanswered.getCommitSendTime().getNanos());
   }
 
   @Test
-  void renewsCommitTicketOnce() {
+  void renewsCommitSendTimeOnce() {
     recordClock(7, 0);
 
-    tickets.recordSuccessfulCommit(300);
-    tickets.recordSuccessfulCommit(400);
+    sendTimes.recordSuccessfulCommit(300);
+    sendTimes.recordSuccessfulCommit(400);
 
-    assertThat(createRequest(BROKER_ID).getCommitTicket().getNanos()).isEqualTo(300 + OFFSET_NANOS);
+    assertThat(createRequest(BROKER_ID).getCommitSendTime().getNanos())
+        .isEqualTo(300 + OFFSET_NANOS);
   }
 
   private void recordClock(long incarnation, long responseDelayNanos) {
     var reading =
-        CommitTicket.newBuilder()
+        CommitSendTime.newBuilder()
             .setCoordinatorIncarnation(incarnation)
             .setNanos(200 + OFFSET_NANOS);
-    tickets.recordClock(BROKER_ID, reading.build(), 200 + responseDelayNanos);
+    sendTimes.recordClock(BROKER_ID, reading.build(), 200 + responseDelayNanos);
   }
 
   private ForwardedGroupRequest createRequest(int brokerId) {
     var request = ForwardedGroupRequest.newBuilder();
-    tickets.addTickets(request, brokerId, 100);
+    sendTimes.addSendTimes(request, brokerId, 100);
     return request.build();
   }
 }

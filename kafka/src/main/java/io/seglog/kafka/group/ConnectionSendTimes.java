@@ -1,6 +1,6 @@
 package io.seglog.kafka.group;
 
-import io.seglog.protocol.message.CommitTicket;
+import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ForwardedGroupRequest;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
  * time is never later than the real one, so a request that a gateway or the network delays cannot
  * pass for one of the client's next connection.
  */
-final class ConnectionTickets {
+final class ConnectionSendTimes {
   /** {@code offsetNanos} is a lower bound of the coordinator's clock minus this broker's. */
   private record Clock(long incarnation, long offsetNanos) {}
 
@@ -30,23 +30,23 @@ final class ConnectionTickets {
   private long unansweredCount;
 
   /** {@code commitStartNanos} is a time before the client sent any change of offsets. */
-  ConnectionTickets(long startNanos, long commitStartNanos) {
+  ConnectionSendTimes(long startNanos, long commitStartNanos) {
     this.startNanos = startNanos;
     this.commitStartNanos = commitStartNanos;
   }
 
   /**
-   * Adds no ticket before {@link #recordClock} has been called for {@code brokerId}.
+   * Adds no send time before {@link #recordClock} has been called for {@code brokerId}.
    *
    * @param lastResponseNanos when the client last got a response before this request arrived
    */
-  void addTickets(ForwardedGroupRequest.Builder request, int brokerId, long lastResponseNanos) {
+  void addSendTimes(ForwardedGroupRequest.Builder request, int brokerId, long lastResponseNanos) {
     Clock clock = clocksByBrokerId.get(brokerId);
     if (clock != null) {
       request
-          .setConnectionTicket(createTicket(clock, startNanos))
-          .setCommitTicket(
-              createTicket(clock, commitStartNanos)
+          .setConnectionSendTime(createSendTime(clock, startNanos))
+          .setCommitSendTime(
+              createSendTime(clock, commitStartNanos)
                   .setIsOfConnection(true)
                   .setUsesShardClock(true)
                   .setFirstCommitNanos(
@@ -54,12 +54,13 @@ final class ConnectionTickets {
     }
   }
 
-  /** {@code ticket} is a reading of the broker's clock that has arrived at {@code nowNanos}. */
-  void recordClock(int brokerId, CommitTicket ticket, long nowNanos) {
+  /** {@code sendTime} is a reading of the broker's clock that has arrived at {@code nowNanos}. */
+  void recordClock(int brokerId, CommitSendTime sendTime, long nowNanos) {
     Clock clock = clocksByBrokerId.get(brokerId);
-    if (clock == null || clock.incarnation() != ticket.getCoordinatorIncarnation()) {
+    if (clock == null || clock.incarnation() != sendTime.getCoordinatorIncarnation()) {
       clocksByBrokerId.put(
-          brokerId, new Clock(ticket.getCoordinatorIncarnation(), ticket.getNanos() - nowNanos));
+          brokerId,
+          new Clock(sendTime.getCoordinatorIncarnation(), sendTime.getNanos() - nowNanos));
     }
   }
 
@@ -71,14 +72,14 @@ final class ConnectionTickets {
     unansweredCount++;
   }
 
-  /** Renews the commit ticket once, as {@link CommitSession} does. */
+  /** Renews the commit send time once, as {@link CommitSession} does. */
   void recordSuccessfulCommit(long sendNanos) {
     commitStartNanos = hasCommitted ? commitStartNanos : sendNanos;
     hasCommitted = true;
   }
 
-  private CommitTicket.Builder createTicket(Clock clock, long localNanos) {
-    return CommitTicket.newBuilder()
+  private CommitSendTime.Builder createSendTime(Clock clock, long localNanos) {
+    return CommitSendTime.newBuilder()
         .setCoordinatorIncarnation(clock.incarnation())
         .setNanos(localNanos + clock.offsetNanos() + unansweredCount);
   }
