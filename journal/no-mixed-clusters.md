@@ -62,10 +62,12 @@ With 100 unseen state changes it reproduces, and also without any pause, by a pa
 | The same, killed | 0.1 s | 5.4 s | 5.8 s | 6.2 to 6.9 s | 158 to 1,436 |
 | 0.2 | 5.6 s | 4.7 s | 5.1 to 5.3 s | 5.5 to 6.3 s | 134 to 1,392 |
 | 0.1 | 5.4 s | 6.0 s | 6.4 to 6.5 s | 6.6 to 8.1 s | 661 to 9,959 |
+| 0.1, with group state in shards | 5.7 s | 7.2 s | 7.0 to 7.8 s | 8.1 to 8.9 s | 201 to 10,848 |
 | 0.1, killed | 0.1 s | 5.5 s | 5.5 to 6.5 s | 5.4 to 7.6 s | 420 to 4,134 |
 
 **A miss:** groups read their uncommitted records again. No earlier release stores the members of a group with topics, so each must join again, and its last commit is refused.
-Accepting commits of unknown members would let a fenced one overwrite its successor's. The script checks that nothing below a committed offset returns; only the last two runs of 0.3 had that check.
+Accepting commits of unknown members would let a fenced one overwrite its successor's. The script checks that nothing below a committed offset returns; the three runs with group state in shards had that check.
+The large counts from 0.1 start at commits that were already up to 36 s old before the stop; I did not find out why 0.1 had no later ones.
 
 With 1.2 GB per broker of 0.3, killed, the start took 6.2 s, and a broker's process read 68 MB and wrote 5 MB, including its jars.
 
