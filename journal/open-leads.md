@@ -8,7 +8,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: the unclean seal of an active segment does not check the storage id of an unlisted broker that answers. A stale copy of a group with members is not merged with a later one, and could hide its reads.
 - Read: a quota's measuring broker whose clock is ahead can ignore another one's estimates for as long as the skew. Each change of the measurement's sources drops one interval's growth.
 - Seen: a KafkaJS `acks=0` batch for an intact active segment was dropped in a shard outage. By reading, the lookups of a leader without a cached id outlast the batch's retry time.
-- Read: a KIP-848 member that is fenced by a refused commit for a deleted topic, or by a lost heartbeat response, probably resolves `latest` again for its other ranges without a commit.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did. Two more checks saw the same with librdkafka 2.0.2.
@@ -17,7 +16,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: a copy of a group without topics restores departed members until their sessions time out, if the coordinator crashes before it has discarded that copy, or if the broker that saw them depart does not answer.
 - Read: a voter whose replay of a log throws leaves that shard out of its answer, so an older log can decide a disk replacement.
 - Seen once: a decommission failed as cancelled after its target was restored from an active broker's backup.
-- Read: a trim between a group's default offset and its first fetch triggers `auto.offset.reset`. Old sarama can be removed if a member with its client id joins just after its refused commit.
 - Read: a possibly stored forwarded `acks=0` batch can be dropped after 30 s at a range that is full of producers. A stop may not await a batch that waits behind forwarded ones beyond its timeout.
 - Seen twice, and not traced: six restarts gave librdkafka with `acks=0` 10 and 6 inversions, against 2 and 4 at 231b74e8.
 - Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
@@ -30,7 +28,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen in the simulator: [one seed](final-checks-of-0.3.md) makes no progress, because its operator leaves two drains pending.
 - Seen in two runs: after its coordinator and one member were paused together for 12 s, a classic Java group stayed in a rebalance for over 35 s. It probably awaits the session of that member's former id.
 - Seen, also before the logs counted toward `state.bytes`: on brokers of 128 MiB at their topic limit, existing ranges were refused after a broker's kill, by the limit on loaded ranges.
-- Seen once: a range that got its first records just after a group's last member left kept position 0 for the next members.
 - Read: the replay of a damaged Raft journal keeps all entries after the damage in memory, also those that a snapshot covers.
 - Seen twice: after a topic was recreated, KafkaJS sends in a later shard outage failed with `BROKER_NOT_AVAILABLE`, although its segment was intact. The brokers had probably cached the deleted id.
 - Seen twice: the leader of a kafka-python 2.3 group stayed without its assignment after a recreation or a full restart. By its source, it never completes a join that a metadata change starts and that outlasts the poll.

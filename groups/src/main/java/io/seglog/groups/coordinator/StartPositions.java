@@ -78,9 +78,14 @@ final class StartPositions {
     return hasReaders || session.getStarts().hasKafkaReaders();
   }
 
-  /** Returns whether a Kafka member may read a range that has neither an offset nor a start. */
+  /**
+   * Returns whether a Kafka member may have a position in a range with neither an offset nor a
+   * start.
+   */
   boolean hasUnknownPosition(int rangeCount) {
-    return hasReaders && !session.hasAllPositions(rangeCount);
+    return hasReaders
+        && !(fetchedRanges.isEmpty() && resumableRanges.isEmpty())
+        && !session.hasAllPositions(rangeCount);
   }
 
   /** Call this before the member that gets {@code rangeIndexes} counts as a reader. */

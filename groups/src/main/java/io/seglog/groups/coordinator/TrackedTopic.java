@@ -203,10 +203,12 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
 
   /** As {@link StartPositions#selectStarts}. */
   Optional<List<RangeStart>> selectStarts(TopicOffsets offsets) {
+    if (current == null || !isCurrentTopic(offsets.getTopicId())) {
+      return Optional.empty();
+    }
+    List<RangeStart> starts = current.starts().selectStarts(offsets.getStartsList());
     checkPositions();
-    return Optional.ofNullable(current)
-        .filter(_ -> isCurrentTopic(offsets.getTopicId()))
-        .map(state -> state.starts().selectStarts(offsets.getStartsList()));
+    return Optional.of(starts);
   }
 
   void storeMemberPresence() {
@@ -216,7 +218,7 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     }
   }
 
-  /** Call this after a write that may have stored an offset or a start. */
+  /** Call this after a fetch, and after a write that may have stored an offset or a start. */
   void checkPositions() {
     if (current != null
         && current.starts().hasUnknownPosition(getRangeCount()) != hasUnknownPosition) {

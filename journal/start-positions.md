@@ -1,0 +1,92 @@
+# Start positions in the topics' shards
+
+## Problem
+
+A Kafka member that loses a range without a commit applies `auto.offset.reset` again, and with `latest` it skips records. Release 0.3 answered "where does such a range start?" in `EmptyRanges`,
+`LatestStarts`, `RestartMarks`, `RestartMarkCache`, the group copies and `groups.hints`: a second replication system beside Raft, with versions, tombstones and a file. Four known issues came from it:
+skips in a shard outage, skips after KafkaJS joined again, native `LATEST` groups that read ranges from their start, and a returning coordinator that replayed a recreated topic.
+All of it hung on `TrackedTopic`, which had 773 lines, 25 mutable fields and no unit test.
+
+## What is stored
+
+| Option | Assessment |
+|---|---|
+| Store each range's end at the subscription | Not built. No Kafka request has the reset policy, so an `earliest` member would skip the whole history. |
+| Match ListOffsets to members by host and client id | Not built. It guesses, and librdkafka's default id is the same for all. |
+| Store the offset of a commit that an outage has refused | Not built. An application that commits before it processes would lose those records. |
+| Store the first ListOffsets result on any member's connection | Not built. sarama lists the end first, also with `OffsetOldest`. Only KafkaJS lists nothing but its position (`resolveOffsets` in 2.2.4). |
+| A per-group setting, `group configure --start latest` | Not built. It needs a place that belongs to no topic, and adds a kind of position that tools cannot see. |
+| **Store a start only where it is known** | Chosen: empty ranges, KafkaJS's listed ends, a native `LATEST` member's first ends, and a deletion under Kafka readers. `group reset --only-uncommitted` covers any client with ordinary commits. |
+
+The shard finds the empty ranges in the command that records the first reader. That replaces one read per idle range, and a member's first OffsetFetch waits for it. The deletion writes the marker,
+so a member's leave and the deletion are ordered by one log. This removed the departure counts, the inherited topic ids and the tombstones.
+
+The marker stays apart from the successor's entry. My first plan moved it into that entry, which expires with `group.offset.retention`: a test with a retention of 2 minutes would have lost it.
+
+## When a start is returned, and when it ends
+
+- **From the second assignment on** was not enough. Members often see two generations before their first fetch, and `none` would then never fail. The range must also have been fetched in between.
+- **A minute after the group is empty** was the first rule for the end. It makes a restarted `latest` group read old records, unlike Kafka, and a killed member's successor joins before the group is empty.
+  Starts now end with the last *reader*. KafkaJS leaves and restarts by itself after a broker's failure, which looks like a deliberate restart, so they outlast the readers for 45 s after a fault only.
+- **Age** counts from the range's first new record, because an idle range needs its start for days. The coordinator asks the leader once a minute, and only for ranges that the shard reports as possibly written.
+
+## Rebalances in a shard outage
+
+For Java, librdkafka and kafka-python no start is known in a range with earlier records. The coordinator therefore causes no rebalance while such a range exists, and refuses commits retryably.
+
+Five brokers, two killed for about 50 s. Each member has `latest`, and reads an affected and a healthy topic that have one earlier record. Each topic gets 100 records in the outage. One run per release:
+
+| Member | Skipped on 0.3 | Skipped on 0.4 | Healthy records read in the outage, 0.4 |
+|---|---|---|---|
+| Java 4.4 and kafka-python 2.0.2 with automatic commits; librdkafka 2.0.2 | 0 | 0 | 100 |
+| Java classic, `commitAsync` of the polled offsets | 95 | 0 | 100 |
+| Java KIP-848, the same | 91 | 0 | 100 |
+| Java classic, `commitSync` of the polled offsets | 95, and an exception | 0 | **1** |
+| Java KIP-848, the same | 91, and an exception | 0 | **1** |
+| kafka-python without commits | 100 | 0 | 100 |
+| KafkaJS 2.2.4 | 100 | 0 | 100 |
+
+The cost is in bold: `commitSync` retries until the shard returns or its own timeout ends. A final error would end the wait, but it also makes the member drop its positions.
+
+**What remains.** If a member joins or leaves a classic group during the outage, the group must rebalance, and the topic is then unassignable. A `latest` member of those libraries skips the rest of the outage in a range with
+neither a commit nor a start. Kafka applies `latest` again in the same rebalance, but skips only what arrives during it. Matching that would need offsets from the coordinator's memory, which another coordinator may have outdated,
+or no rebalance at all, which would stop the healthy topics of a failed member. `keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage` is still expected to fail.
+
+Wrong guesses:
+
+- I first refused retryably whenever the group was stable. A heartbeat can tell a member to join while the state machine is still stable, and Java retries its commit before it joins. The refusal is now final after such a heartbeat.
+- I first counted a position as unknown from the assignment on. A member that has fetched no offset has none, and three tests that kill a shard right after the assignment showed that.
+
+## Cost of a first subscription
+
+A Java classic member subscribes to empty topics of one range. The time runs until it has every position, and includes the initial rebalance delay of 1 s. Three brokers and the client shared four cores on a host with
+a load average of 50 to 60. The releases alternated, on two fresh clusters each. The counts include the member's leave.
+
+| Topics | Release | Time, median and range | Shard commands | Shard reads, lowest | Broker CPU, median |
+|---|---|---|---|---|---|
+| 10 | 0.3 | 1.73 s (1.51 to 2.37), 8 runs | 30 | 100 | 1.0 s |
+| 10 | 0.4 | 1.82 s (1.56 to 2.17), 8 runs | 46 | 72 | 1.1 s |
+| 10,000 | 0.3 | 5.05 s (4.60 to 6.20), 6 runs | 30,000 | 120,000 | 9.7 s |
+| 10,000 | 0.4 | 4.86 s (3.72 to 7.15), 6 runs | 40,000 | 90,000 | 9.7 s |
+
+Each topic costs one more command and three fewer reads. The difference in time is within the noise.
+
+## Leads that this closed
+
+| Lead | Result |
+|---|---|
+| A refused commit for a deleted topic makes a KIP-848 member resolve `latest` again | Not so for Java 4.4: it threw `CommitFailedException`, and kept its other partition. After a lost heartbeat response, the member gets its stored starts, and otherwise behaves as on Kafka. |
+| A range kept position 0 after the group's last member had left | The leave now deletes the starts, whatever the range's state. |
+| A trim between OffsetFetch and the first fetch triggers `auto.offset.reset` | It remains, as for any committed offset. The shard returns no start below the start offset at the time of the read. |
+
+## Replaced tests
+
+| Test | Change |
+|---|---|
+| `StaleGroupHintsTest` | Renamed to `ReturningCoordinatorTest`. Here and in `GroupTopicChangeTest`, the last member's join waits for a silent member that the next coordinator now restores. The expected offsets are unchanged. |
+| `UncommittedPositionTest.returnsNoOffsetToNewMembers` | Now `returnsNoOffsetToFirstOwnerThatFetchesIt`. A rebalance after the first fetch returns the start on purpose. |
+| `keepsPositionOfMemberThatJoinsStableGroupAgain`, `returnsNoOffsetAfterAllMembersHaveLeft`, and the members of `ShardOutageClientsTest` | They fetch their offsets after the first assignment, as real members do. |
+| `keepsPositionInRangeWithEarlierRecordIfMemberJoinsAgain`, which was expected to fail | `ListedStartTest.resumesAtListedEnd`, whose member lists its end as KafkaJS does |
+| `keepsPositionInRangeWithEarlierRecordAfterCoordinatorCrash`, which was expected to fail | A member no longer joins again after a crash (`StoredMembersTest`). One that does gets no offset, as on Kafka: `returnsNoOffsetInRangeWithEarlierRecordToMemberThatJoinsAgain`. |
+| `ExternalCommitTest.refusesCommitOfFencedJavaMemberToRecreatedTopic` | The restored member leaves first. |
+| `LatestStartTest.startsAtEndIfCoordinatorOmitsRangeCount` | Deleted with the client's code for coordinators of 0.1 |
