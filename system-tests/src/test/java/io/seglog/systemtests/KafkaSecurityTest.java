@@ -1,6 +1,7 @@
 package io.seglog.systemtests;
 
 import static io.seglog.systemtests.SecurityFiles.PASSWORD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -350,6 +351,45 @@ class KafkaSecurityTest extends SecuredClusterTest {
       assertThat(getClientMetric(consumer.metrics(), "rebalance-total")).isOne();
     }
     cluster.runCommand("group delete limited-readers").requireSuccess();
+  }
+
+  /** Other brokers lead some of the six partitions, and trust the gateway's requests. */
+  @Test
+  void appliesRulesAndReadQuotaAtGateway() {
+    cluster.getAdmin().createTopic("limited.gateway", 6, Map.of()).join();
+    try (var producer = cluster.getClient().createProducer()) {
+      for (int index = 0; index < 300; index++) {
+        producer
+            .send(
+                io.seglog.client.producer.ProducerRecord.of(
+                    "limited.gateway", ("key-" + index).getBytes(UTF_8), new byte[1000]))
+            .join();
+      }
+    }
+    String script =
+        """
+        import sys, time, kafka
+        password = input()
+        def create_consumer(name, topic, client_id):
+            return kafka.KafkaConsumer(
+                topic, bootstrap_servers=sys.argv[1], security_protocol="SASL_SSL",
+                ssl_cafile=sys.argv[2], sasl_mechanism="SCRAM-SHA-256", sasl_plain_username=name,
+                sasl_plain_password=password, client_id=client_id, auto_offset_reset="earliest")
+        records = create_consumer("limited", "limited.gateway", "reader")
+        next(records)
+        start_time = time.monotonic()
+        for _ in range(299):
+            next(records)
+        print("delayed:", time.monotonic() - start_time > 2)
+        for index in range(6):
+            try:
+                print(next(create_consumer("alice", "visible", f"client-{index}")))
+            except kafka.errors.TopicAuthorizationFailedError:
+                print("refused")
+        """;
+
+    assertThat(startPythonClient(script).join().requireSuccess())
+        .isEqualTo("delayed: True\n" + "refused\n".repeat(6));
   }
 
   private static double getClientMetric(Map<MetricName, ? extends Metric> metrics, String name) {

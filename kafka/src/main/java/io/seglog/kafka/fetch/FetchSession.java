@@ -51,6 +51,7 @@ final class FetchSession {
   private final List<SessionReader> readers;
   private final CoalescedTask advanceTask;
   private final CoalescedTask pacedReadTask;
+  private final CoalescedTask resultTask;
   private final Map<SessionPartition.Key, SessionPartition> partitionsByKey = new LinkedHashMap<>();
   private final Set<SessionPartition.Key> refreshedKeys = new HashSet<>();
   private final PendingReads<SessionPartition.Key> pendingReads = new PendingReads<>();
@@ -77,6 +78,9 @@ final class FetchSession {
   /** Whether the last response was small and left nothing to read, so that the next may wait. */
   private boolean pacing;
 
+  /** Whether the current request has had its paced read. */
+  private boolean hasHadRound;
+
   private boolean closed;
 
   FetchSession(
@@ -100,6 +104,7 @@ final class FetchSession {
         new CoalescedTask(
             task -> handler.getResponseExecutor(partitionsByKey.size()).execute(task),
             this::readIfPending);
+    resultTask = new CoalescedTask(context.getEventLoop(), this::readIfPending);
     lastLeadershipCheckNanos = context.getNanoTime();
     TopicAuthorizer authorizer = connection.getAuthorizer();
     quota =
@@ -185,7 +190,10 @@ final class FetchSession {
 
   void addReadyPartition(SessionPartition partition) {
     readyPartitions.add(partition);
-    if (fetch != null) {
+    if (fetch != null && hasHadRound && pendingReads.hasPartition(partition.getKey())) {
+      // The result of a read that a round has started must not wait for a second round.
+      resultTask.requestRun();
+    } else if (fetch != null) {
       (pacing ? pacedReadTask : advanceTask).requestRun();
     }
   }
@@ -212,6 +220,7 @@ final class FetchSession {
 
   private void readIfPending() {
     if (fetch != null && runningReaderCount == 0 && !closed) {
+      hasHadRound = true;
       readReadyPartitions(fetch);
     }
   }
@@ -230,6 +239,7 @@ final class FetchSession {
       return;
     }
     requestCount++;
+    hasHadRound = false;
     requestVersion = call.getVersion();
     FetchRequestData request = call.getRequest().data();
     if (!datacenter.equals(request.rackId())) {

@@ -19,6 +19,10 @@ final class PendingReads<K> {
     startNanosByPartition.putIfAbsent(partition, nowNanos);
   }
 
+  boolean hasPartition(K partition) {
+    return startNanosByPartition.containsKey(partition);
+  }
+
   void removePartition(K partition) {
     startNanosByPartition.remove(partition);
   }

@@ -23,13 +23,13 @@ public final class LinkMonitor {
   private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   /** Gossip suspects a crashed or paused broker sooner. */
-  private static final int MIN_FAILURE_COUNT = 3;
+  private static final long MIN_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final RpcNode controlRpc;
   private final Membership membership;
 
-  /** The consecutive failed pings of each broker that is being probed. */
-  private final Map<Integer, Integer> failureCountsByBrokerId = new HashMap<>();
+  /** For each broker that is being probed, since when it has been alive without answering. */
+  private final Map<Integer, Long> failureStartNanosByBrokerId = new HashMap<>();
 
   public LinkMonitor(RpcNode controlRpc, Membership membership) {
     this.controlRpc = controlRpc;
@@ -44,7 +44,7 @@ public final class LinkMonitor {
     if (Failures.isLinkFailure(failure)) {
       getEventLoop()
           .execute(() -> {
-            if (failureCountsByBrokerId.putIfAbsent(brokerId, 0) == null) {
+            if (failureStartNanosByBrokerId.putIfAbsent(brokerId, getNanoTime()) == null) {
               sendPing(brokerId);
             }
           });
@@ -53,14 +53,19 @@ public final class LinkMonitor {
 
   /** Control loop only. */
   public boolean hasCutLink() {
-    return failureCountsByBrokerId.values().stream().anyMatch(count -> count >= MIN_FAILURE_COUNT);
+    return failureStartNanosByBrokerId.values().stream()
+        .anyMatch(startNanos -> getNanoTime() - startNanos >= MIN_FAILURE_NANOS);
   }
 
   private void sendPing(int brokerId) {
     Member peer = membership.findMember(brokerId);
     if (peer == null || peer.isDead()) {
-      failureCountsByBrokerId.remove(brokerId);
+      failureStartNanosByBrokerId.remove(brokerId);
       return;
+    }
+    if (peer.liveness() != Liveness.ALIVE || peer.load().getUnconnectable()) {
+      // No other broker reaches it either.
+      failureStartNanosByBrokerId.put(brokerId, getNanoTime());
     }
     controlRpc.call(
         Endpoint.ofControlLoop(peer.info()),
@@ -69,15 +74,15 @@ public final class LinkMonitor {
         PING_TIMEOUT_NANOS,
         result -> {
           if (result.isSuccess()) {
-            failureCountsByBrokerId.remove(brokerId);
+            failureStartNanosByBrokerId.remove(brokerId);
             return;
           }
-          // No other broker reaches a suspected or unconnectable one either.
-          boolean isReachable =
-              peer.liveness() == Liveness.ALIVE && !peer.load().getUnconnectable();
-          failureCountsByBrokerId.merge(brokerId, isReachable ? 1 : 0, Integer::sum);
           getEventLoop().schedule(PING_INTERVAL_NANOS, () -> sendPing(brokerId));
         });
+  }
+
+  private long getNanoTime() {
+    return controlRpc.getEnvironment().clock().getNanoTime();
   }
 
   private EventLoop getEventLoop() {

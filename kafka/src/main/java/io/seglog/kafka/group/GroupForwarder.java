@@ -13,13 +13,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
-import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
-import org.apache.kafka.common.message.DeleteGroupsRequestData;
-import org.apache.kafka.common.message.DeleteGroupsResponseData;
-import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -27,7 +20,6 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.ConsumerGroupDescribeRequest;
-import org.apache.kafka.common.requests.DeleteGroupsRequest;
 import org.apache.kafka.common.requests.DescribeGroupsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 
@@ -91,73 +83,14 @@ final class GroupForwarder {
 
   private void routeRequest(
       Origin origin, AbstractRequest request, Consumer<Result<ApiMessage>> callback) {
-    short version = request.version();
-    switch (request) {
-      case DescribeGroupsRequest query ->
-          forwardByGroup(
-              origin,
-              query.data().groups(),
-              name ->
-                  new DescribeGroupsRequest.Builder(
-                          new DescribeGroupsRequestData().setGroups(List.of(name)))
-                      .build(version),
-              response -> ((DescribeGroupsResponseData) response).groups().getFirst(),
-              new DescribeGroupsResponseData()::setGroups,
-              callback);
-      case ConsumerGroupDescribeRequest query ->
-          forwardByGroup(
-              origin,
-              query.data().groupIds(),
-              name ->
-                  new ConsumerGroupDescribeRequest(
-                      new ConsumerGroupDescribeRequestData().setGroupIds(List.of(name)), version),
-              response -> ((ConsumerGroupDescribeResponseData) response).groups().getFirst(),
-              new ConsumerGroupDescribeResponseData()::setGroups,
-              callback);
-      case DeleteGroupsRequest deletion ->
-          forwardByGroup(
-              origin,
-              deletion.data().groupsNames(),
-              name ->
-                  new DeleteGroupsRequest(
-                      new DeleteGroupsRequestData().setGroupsNames(List.of(name)), version),
-              response ->
-                  ((DeleteGroupsResponseData) response).results().iterator().next().duplicate(),
-              GroupAdminHandler::createDeletionResponse,
-              callback);
-      default ->
-          forwardToGroup(
-              origin,
-              GroupRequests.getGroupName(request),
-              request,
-              response -> callback.accept(Result.ofValue(response)));
-    }
-  }
-
-  /** Splits a request whose groups may have different coordinators. */
-  private <T> void forwardByGroup(
-      Origin origin,
-      List<String> names,
-      Function<String, AbstractRequest> requestFactory,
-      Function<ApiMessage, T> entryReader,
-      Function<List<T>, ApiMessage> responseFactory,
-      Consumer<Result<ApiMessage>> callback) {
-    long heapBytes = origin.fields().getHeapBytes() / Math.max(1, names.size());
-    var share =
-        new Origin(
-            origin.fields().toBuilder().setHeapBytes(heapBytes).build(),
-            origin.lastResponseNanos());
-    GroupBatches.<String, T>collectResponses(
-        groups,
-        names,
-        (name, done) ->
-            forwardToGroup(
-                share,
-                name,
-                requestFactory.apply(name),
-                response -> done.accept(entryReader.apply(response))),
-        responseFactory,
-        callback);
+    new GroupRequestSplitter(
+            groups,
+            (name, part, partCount, done) -> {
+              long heapBytes = origin.fields().getHeapBytes() / partCount;
+              var fields = origin.fields().toBuilder().setHeapBytes(heapBytes).build();
+              forwardToGroup(new Origin(fields, origin.lastResponseNanos()), name, part, done);
+            })
+        .sendRequest(request, callback);
   }
 
   private void forwardToGroup(

@@ -23,7 +23,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.MetadataResponse;
@@ -362,17 +361,9 @@ final class CatalogScan {
       // The catalog replaces the leader ids for each gateway.
       TopicDescriber.assignGateway(topic, MetadataResponse.NO_LEADER_ID);
     }
-    if (omitsRetriableErrors) {
-      if (topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
-        listing.recordOmittedError();
-        return;
-      }
-      for (MetadataResponsePartition partition : topic.partitions()) {
-        if (partition.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
-          listing.recordOmittedError();
-          partition.setErrorCode(Errors.NONE.code());
-        }
-      }
+    if (omitsRetriableErrors && topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
+      listing.recordOmittedError();
+      return;
     }
     listing.addTopic(topic);
   }

@@ -32,16 +32,11 @@ record HintPolicy(
     /** A lookup gets the error whether it reads the first entry or the last. */
     ROUTES_BETWEEN_ERRORS,
 
-    /**
-     * KafkaJS discards a response that has any error, including its healthy topics. A partition
-     * without a leader therefore has only the leader id -1.
-     */
+    /** KafkaJS discards a response that has any error, including its healthy topics. */
     ROUTES_ONLY;
 
     void setPartitionError(MetadataResponsePartition partition) {
-      if (this == ROUTES_ONLY) {
-        partition.setErrorCode(Errors.NONE.code());
-      } else if (this == ERROR_AND_MARKED_ROUTES && partition.errorCode() == Errors.NONE.code()) {
+      if (this == ERROR_AND_MARKED_ROUTES && partition.errorCode() == Errors.NONE.code()) {
         partition.setErrorCode(Errors.REPLICA_NOT_AVAILABLE.code());
       }
     }

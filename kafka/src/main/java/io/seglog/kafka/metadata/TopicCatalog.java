@@ -32,8 +32,8 @@ public final class TopicCatalog {
 
   /**
    * With {@code hasRouteHints}, each topic of an unavailable shard has a second entry. With {@code
-   * omitsRetriableErrors}, no entry or partition has {@code LEADER_NOT_AVAILABLE}. With {@code
-   * usesGateway}, the requests of each gateway share a copy that names it as every leader.
+   * omitsRetriableErrors}, no entry has {@code LEADER_NOT_AVAILABLE}. With {@code usesGateway}, the
+   * requests of each gateway share a copy that names it as every leader.
    */
   record Format(
       short version,

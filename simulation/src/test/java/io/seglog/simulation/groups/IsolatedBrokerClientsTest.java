@@ -157,6 +157,30 @@ class IsolatedBrokerClientsTest {
     assertThat(member.commitOffset(topic, 0)).isIn(Errors.NONE, Errors.NOT_COORDINATOR);
   }
 
+  /** The minority would name a gateway that reaches only some of the client's leaders. */
+  @Test
+  void disconnectsGatewayClientOfMinorityThatAsksAgain() {
+    List<String> names = IntStream.range(0, 12).mapToObj(index -> "topic-" + index).toList();
+    names.forEach(name -> cluster.createTopic(name, 1));
+    SimulatedBroker broker =
+        cluster.brokers.findBroker(isolateQuorumOfFirstShard().getFirst()).orElseThrow();
+    SimulatedKafkaClient client = cluster.connectKafkaClient(broker, SimulatedKafkaClient.UNNAMED);
+    var request =
+        new MetadataRequestData()
+            .setAllowAutoTopicCreation(false)
+            .setTopics(
+                names.stream()
+                    .map(name -> new MetadataRequestData.MetadataRequestTopic().setName(name))
+                    .toList());
+    assertThat(((MetadataResponseData) client.callApi(request, 6)).topics())
+        .extracting(topic -> Errors.forCode(topic.errorCode()))
+        .contains(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
+
+    client.sendRequest(request, 6);
+
+    assertThat(client.awaitResponse()).isEmpty();
+  }
+
   private boolean areVotersOfTopic(List<Integer> brokerIds, String topic) {
     return cluster
         .getControlLoop()

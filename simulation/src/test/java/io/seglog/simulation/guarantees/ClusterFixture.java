@@ -131,7 +131,7 @@ public final class ClusterFixture {
   }
 
   /** Appends to a segment whose replicas can all fail without costing the shard its quorum. */
-  static ClusterFixture createWithFewVotingReplicas(int recordCount) {
+  public static ClusterFixture createWithFewVotingReplicas(int recordCount) {
     return createWithVotingReplicas(recordCount, count -> count <= 1);
   }
 

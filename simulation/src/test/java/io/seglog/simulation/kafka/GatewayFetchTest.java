@@ -14,7 +14,6 @@ import io.seglog.simulation.guarantees.ClusterFixture;
 import io.seglog.simulation.guarantees.KafkaTopicProbe;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -30,7 +29,6 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,14 +46,9 @@ class GatewayFetchTest {
     PAUSE
   }
 
-  private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
+  private final ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(RECORD_COUNT);
   private final KafkaTopicProbe topic = new KafkaTopicProbe(fixture, TOPIC);
   private final List<Long> readOffsets = new ArrayList<>();
-
-  @BeforeEach
-  void openSegment() {
-    fixture.appendRecords(RECORD_COUNT);
-  }
 
   @ParameterizedTest
   @CsvSource({"1, true", "6, false", "6, true", "8, true", "12, true"})
@@ -76,13 +69,13 @@ class GatewayFetchTest {
       var response =
           (MetadataResponseData) topic.connectTo(broker, UNNAMED).callApi(request, version);
 
-      assertThat(response.brokers()).hasSize(9);
+      assertThat(response.brokers()).hasSameSizeAs(fixture.cluster.getBrokers());
       assertThat(response.topics().find(TOPIC).partitions().getFirst().replicaNodes())
           .startsWith(topic.lookUpRoute().getLeaderId());
       response.topics().forEach(entry -> leaderIds.add(entry.partitions().getFirst().leaderId()));
     }
     assertThat(leaderIds)
-        .hasSize(9 * (listsAllTopics ? 9 : 2))
+        .hasSize(fixture.cluster.getBrokers().size() * (listsAllTopics ? 9 : 2))
         .containsOnly(findGatewayId(topic.findLeader(), "test"));
   }
 
@@ -138,21 +131,49 @@ class GatewayFetchTest {
   @Test
   void readsActiveSegmentAtNewGatewayWhileShardIsDown() {
     SimulatedBroker gateway = findOutsider();
-    Route route = topic.lookUpRoute();
-    List<SimulatedBroker> voters =
-        fixture.getShard(0).getVoterIdsList().stream()
-            .filter(brokerId -> brokerId != route.getLeaderId())
-            .sorted(Comparator.comparing(route.getFollowerIdsList()::contains))
-            .limit(3)
-            .map(brokerId -> fixture.cluster.findBroker(brokerId).orElseThrow())
-            .toList();
-    voters.forEach(voter -> voter.getMachine().killProcess());
-    fixture.runSeconds(10);
+    stopShard();
 
     SimulatedKafkaClient client = topic.connectTo(gateway, UNNAMED);
     readToEnd(client);
 
     assertThat(listOffset(client, ListOffsetsRequest.LATEST_TIMESTAMP)).isEqualTo(RECORD_COUNT);
+  }
+
+  /** The idle topic has no active segment, so it cannot be read without its shard. */
+  @Test
+  void deliversRecordsAtOnceBesidePartitionOfUnavailableShard() {
+    fixture.createTopic("idle");
+    SimulatedKafkaClient client = topic.connectTo(findOutsider(), UNNAMED);
+    readToEnd(client);
+    stopShard();
+
+    for (long offset = RECORD_COUNT; offset < RECORD_COUNT + 20; offset++) {
+      var topics = new ArrayList<>(SimulatedKafkaClient.createFetchRequest("idle", "", 0).topics());
+      topics.addAll(createFetch(offset).topics());
+      client.sendRequest(createFetch(offset).setTopics(topics), FETCH_VERSION);
+      fixture.appendRecords(1);
+      fixture.simulator.runFor(Duration.ofMillis(100));
+
+      assertThat(client.hasResponse()).isTrue();
+      assertThat(((FetchResponseData) client.awaitResponse().orElseThrow()).responses())
+          .map(response -> response.partitions().getFirst())
+          .allMatch(partition -> partition.errorCode() == 0)
+          .anyMatch(partition -> FetchResponse.recordsSize(partition) > 0);
+    }
+  }
+
+  @Test
+  void keepsClientsOfGatewayWhenAnotherBrokerIsKilled() {
+    SimulatedBroker gateway = findOutsider();
+    readToEnd(topic.connectTo(gateway, UNNAMED));
+
+    topic.findLeader().getMachine().killProcess();
+
+    for (int step = 0; step < 60; step++) {
+      fixture.simulator.runFor(Duration.ofMillis(250));
+      assertThat(gateway.findMembership().orElseThrow().getLocalMember().load().getHasCutLink())
+          .isFalse();
+    }
   }
 
   @Test
@@ -298,6 +319,18 @@ class GatewayFetchTest {
           .forEach(record -> readOffsets.add(record.offset()));
     }
     assertThat(readOffsets).isEqualTo(LongStream.range(0, recordCount).boxed().toList());
+  }
+
+  /** Kills three of the five voters, none of which holds the active segment. */
+  private void stopShard() {
+    Route route = topic.lookUpRoute();
+    fixture.getShard(0).getVoterIdsList().stream()
+        .filter(brokerId -> brokerId != route.getLeaderId())
+        .filter(brokerId -> !route.getFollowerIdsList().contains(brokerId))
+        .limit(3)
+        .forEach(brokerId ->
+            fixture.cluster.findBroker(brokerId).orElseThrow().getMachine().killProcess());
+    fixture.runSeconds(10);
   }
 
   /** Returns a broker that holds neither the active segment nor the shard. */
