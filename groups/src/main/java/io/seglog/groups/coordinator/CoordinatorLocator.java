@@ -11,8 +11,6 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -70,17 +68,6 @@ public record CoordinatorLocator(
 
   public boolean isLocal(Member member) {
     return member.getBrokerId() == membership.getLocalMember().getBrokerId();
-  }
-
-  /**
-   * Returns the brokers that are not dead, in the order in which they win while they are active.
-   */
-  List<Member> rankMembers(String group) {
-    long groupHash = hashGroup(group);
-    return membership.listMembers().stream()
-        .filter(member -> !member.isDead())
-        .sorted(Comparator.comparingLong(member -> -computeScore(groupHash, member)))
-        .toList();
   }
 
   private static long hashGroup(String group) {

@@ -184,14 +184,6 @@ final class GroupMembers {
     return member != null && member.joinBrokerId != null && member.joinBrokerId != brokerId;
   }
 
-  boolean hasKafkaMember() {
-    return membersById.values().stream()
-        .anyMatch(member ->
-            member.assignmentHistory != null
-                || member.hasClassicAssignment
-                || member.joinBrokerId != null);
-  }
-
   /** Returns false for a group without members. */
   boolean usesOnlyKafkaConsumerProtocol() {
     Set<String> memberIds = GroupDescriptions.listMemberIds(group.getStateMachine());

@@ -25,7 +25,7 @@ import java.util.function.Consumer;
  * only shortens the members' pause: the coordinator would load the group for their first request.
  */
 public final class GroupMover {
-  static final long TIMEOUT_NANOS = 3 * ShardAccess.TIMEOUT_NANOS;
+  private static final long TIMEOUT_NANOS = 3 * ShardAccess.TIMEOUT_NANOS;
 
   private static final int MAX_CONCURRENT_MOVE_COUNT = 256;
   private static final Backoff BACKOFF = Backoff.ofMillis(50, 1000);

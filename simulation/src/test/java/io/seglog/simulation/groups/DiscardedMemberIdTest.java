@@ -20,9 +20,8 @@ class DiscardedMemberIdTest {
   void completesRebalanceAtTimeoutOfDiscardedMemberId() {
     ClassicMember member = startMemberAndStopShard();
 
-    if (member.commitOffset(TOPIC, 0) == Errors.REBALANCE_IN_PROGRESS) {
-      member.memberId = "";
-    }
+    assertThat(member.commitOffset(TOPIC, 0)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    member.memberId = "";
     member.client.sendRequest(member.createJoin(), KAFKA_PYTHON_JOIN_VERSION);
     cluster.simulator.runFor(Duration.ofSeconds(61));
 
@@ -47,7 +46,7 @@ class DiscardedMemberIdTest {
     member.memberId =
         ((JoinGroupResponseData) member.client.callApi(member.createJoin(), 5)).memberId();
     member.takeRanges(TOPIC, 1);
-    stopShard(shardId);
+    stopShard(member, shardId);
     assertThat(member.commitOffset(TOPIC, 0)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
 
     ClassicMember other = createUnjoinedMember(clientId);
@@ -68,11 +67,13 @@ class DiscardedMemberIdTest {
     int shardId = cluster.createTopic(TOPIC, 1).getShardId();
     var member = new ClassicMember(cluster, "unnamed", TOPIC);
     member.takeRanges(TOPIC, 1);
-    stopShard(shardId);
+    stopShard(member, shardId);
     return member;
   }
 
-  private void stopShard(int shardId) {
+  /** Without a commit, the outage would cause no rebalance. */
+  private void stopShard(ClassicMember member, int shardId) {
+    assertThat(member.commitOffset(TOPIC, 0)).isEqualTo(Errors.NONE);
     int coordinatorId = cluster.getCoordinator().getId();
     cluster
         .getControlLoop()
