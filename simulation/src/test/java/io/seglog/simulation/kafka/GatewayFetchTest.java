@@ -147,7 +147,8 @@ class GatewayFetchTest {
     readToEnd(client);
     stopShard();
 
-    for (long offset = RECORD_COUNT; offset < RECORD_COUNT + 20; offset++) {
+    // The segment holds 15 records, and cannot roll without its shard.
+    for (long offset = RECORD_COUNT; offset < RECORD_COUNT + 10; offset++) {
       var topics = new ArrayList<>(SimulatedKafkaClient.createFetchRequest("idle", "", 0).topics());
       topics.addAll(createFetch(offset).topics());
       client.sendRequest(createFetch(offset).setTopics(topics), FETCH_VERSION);
