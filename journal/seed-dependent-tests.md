@@ -14,3 +14,16 @@ Simulated brokers still do not start the probe, because the last three failures 
 | `FailingDiskTest.refusesEachAppendToFullClusterWithinSecondsAndNamesCause`, at 1 of 6 seeds | A follower fills first and closes its connection. A recovery could include the batches in flight, so they get `OUTCOME_UNKNOWN`. | None. A definite refusal would have to wait for the seal's commit; that was not built. |
 | `UncleanSealTest.describesAndRepairsTheEmptySegmentOfAnUncleanSealAtOffsetZero` | The three wiped replicas were three of five voters. | None yet. It needs `createWithFewVotingReplicas`. |
 | `QuotaOutageTest.ignoresDeletedTopicOfLaggingFollower` | A bug. The lagging follower was broker 0, which also measures quotas. Appends below the quota were refused retryably until they expired. | [Fixed](bugs/quota-cut-off-broker-restores-estimate.md), with a direct test. |
+
+## `CpuShortageTest` in 0.4
+
+The confirmation of native changes shifted the stream, and `recurringPausesOfAllBrokersMoveLittle` had 28 recoveries against a limit of 24. It failed at 3 of 16 seeds.
+Nearly all recoveries were in the first 10 s: a follower raised its timeout only after one of its leaders had come close to it, so each pair paid for its first long pause.
+A loop now also counts its own pauses. The test is unchanged.
+
+| Seeds 1 to 16 | Recoveries: least, mean, most | Failures |
+|---|---|---|
+| Before | 9, 19.6, 29 | 3 |
+| With own pauses | 8, 13.0, 19 | 0 |
+
+The cost: after a pause of its own, a follower waits up to twice that pause, and at most 1.5 s, before it recovers a silent leader. That decays by 50 ms per second.

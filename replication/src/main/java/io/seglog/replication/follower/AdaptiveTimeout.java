@@ -3,7 +3,7 @@ package io.seglog.replication.follower;
 import io.seglog.replication.peer.Ticker;
 
 /**
- * The silence after which a leader counts as failed. It grows, up to threefold, when leaders that
+ * The silence after which a leader counts as failed. It grows, up to threefold, when this loop or leaders that
  * are alive come close to it, as they do on oversubscribed hosts, and then decays.
  */
 final class AdaptiveTimeout {
@@ -33,7 +33,9 @@ final class AdaptiveTimeout {
     }
   }
 
-  void onTick() {
+  /** This loop's own pause counts too, because it shows the shortage before any false failover. */
+  void onTick(long tickDuration) {
+    recordSilence(tickDuration);
     if (timeoutTicks > baseTicks && ++ticksSinceChange >= DECAY_INTERVAL_TICKS) {
       timeoutTicks--;
       ticksSinceChange = 0;

@@ -355,7 +355,7 @@ public final class FollowerReplicas {
   }
 
   private boolean onTick() {
-    failureTimeout.onTick();
+    failureTimeout.onTick(context.ticker().getTickDuration());
     monitorsByStream
         .keySet()
         .removeIf(stream -> !stream.isOpen() && stream.streamReplicas().findAny().isEmpty());

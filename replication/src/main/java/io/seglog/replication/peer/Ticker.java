@@ -28,6 +28,7 @@ public final class Ticker {
   private long tick;
   private long scheduledAtNanos;
   private long resumedAtNanos;
+  private long tickDurationNanos;
 
   Ticker(EventLoop eventLoop, Clock clock) {
     this.eventLoop = eventLoop;
@@ -54,6 +55,11 @@ public final class Ticker {
 
   public long getTick() {
     return tick;
+  }
+
+  /** Returns the real duration of the latest tick, in ticks. It exceeds 1 after a pause. */
+  public long getTickDuration() {
+    return tickDurationNanos / TICK_NANOS;
   }
 
   /** Returns a time that advances no faster than real time. */
@@ -83,6 +89,7 @@ public final class Ticker {
     if (isTickOverdue(nowNanos)) {
       resumedAtNanos = nowNanos;
     }
+    tickDurationNanos = nowNanos - scheduledAtNanos;
     scheduled = false;
     tick++;
     boolean needed = false;
