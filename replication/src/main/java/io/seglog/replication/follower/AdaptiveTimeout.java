@@ -3,8 +3,8 @@ package io.seglog.replication.follower;
 import io.seglog.replication.peer.Ticker;
 
 /**
- * The silence after which a leader counts as failed. It grows, up to threefold, when this loop or leaders that
- * are alive come close to it, as they do on oversubscribed hosts, and then decays.
+ * The silence after which a leader counts as failed. It grows, up to threefold, when this loop or
+ * leaders that are alive come close to it, as they do on oversubscribed hosts, and then decays.
  */
 final class AdaptiveTimeout {
   private static final int MAX_FACTOR = 3;

@@ -80,7 +80,7 @@ final class LabelResolver {
     } else if (confirmed != WriterSummary.NO_WRITER) {
       getWriter(confirmed).settledLabel = true;
       getWriter(summary.lastWriter()).addVote(confirmed);
-    } else if (summary.batchCount() - summary.writerCount() >= MIN_REPEATED_BATCH_COUNT) {
+    } else if (hasRecurringWriters(summary)) {
       long firstRoot = findRoot(summary.minWriter());
       long secondRoot = findRoot(summary.lastWriter());
       Writer greaterRoot = getWriter(Math.max(firstRoot, secondRoot));
@@ -88,6 +88,19 @@ final class LabelResolver {
         greaterRoot.label = Math.min(firstRoot, secondRoot);
       }
     }
+  }
+
+  /**
+   * Returns whether the writers have recurred as often as {@link #MAX_RELATED_WRITER_COUNT} equally
+   * active ones are expected to. A few repetitions also occur by chance among many more writers.
+   */
+  private static boolean hasRecurringWriters(WriterSummary summary) {
+    double expectedRepeatedCount = 0;
+    for (int seenCount = 1; seenCount < summary.writerCount(); seenCount++) {
+      expectedRepeatedCount += (double) seenCount / (MAX_RELATED_WRITER_COUNT - seenCount);
+    }
+    return summary.batchCount() - summary.writerCount()
+        >= Math.max(MIN_REPEATED_BATCH_COUNT, expectedRepeatedCount);
   }
 
   private static boolean exceedsRelatedWriterLimit(WriterSummary summary) {

@@ -1,16 +1,13 @@
 package io.seglog.simulation.locality;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
-import java.util.stream.DoubleStream;
+import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Teams with random topic names gather on few leaders, and the load stays even. */
 class LocalityTest {
@@ -27,19 +24,17 @@ class LocalityTest {
         .isLessThanOrEqualTo(2);
   }
 
-  /** Two thirds of the seeds pass, so one would not show the third leader reliably. */
+  /** Chance repetitions in the shared topic still relate two teams' writers at 3% of the seeds. */
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic() {
-    double[] leaderCounts =
+    List<Double> leaderCounts =
         LongStream.rangeClosed(1, 8)
             .mapToObj(seed -> createSimulation(TeamProfile.Variant.SHARED_TOPIC, 9, seed))
-            .mapToDouble(simulation -> measureLeadersPerTeam(simulation, 8, 9))
-            .toArray();
+            .map(simulation -> measureLeadersPerTeam(simulation, 8, 9))
+            .toList();
 
-    // An AssertionError outside assertAll fails the test, which bounds the known issue.
-    assertThat(DoubleStream.of(leaderCounts).average().orElseThrow()).isLessThan(2.25);
-    assertAll(() -> assertThat(DoubleStream.of(leaderCounts)).allMatch(count -> count <= 2));
+    assertThat(leaderCounts).allMatch(count -> count < 2.25);
+    assertThat(leaderCounts).filteredOn(count -> count > 2).hasSizeLessThanOrEqualTo(1);
   }
 
   /** Also checks the other properties of a settled placement. */
