@@ -199,8 +199,9 @@ class GatewayProduceTest {
   }
 
   /** The range of a new topic has no segment. Another shard lets the gateway report the outage. */
-  @Test
-  void storesNoCopyOfBatchesThatFailedInShardOutage() {
+  @ParameterizedTest
+  @ValueSource(ints = {25, 35, 45})
+  void storesNoCopyOfBatchesThatFailedInShardOutage(int failedAttemptCount) {
     var sharded = new ClusterFixture(9, 4, settings -> settings);
     int shardId = sharded.createTopic("affected").getShardId();
     var affected = new KafkaTopicProbe(sharded, "affected");
@@ -230,7 +231,7 @@ class GatewayProduceTest {
     Errors error = Errors.UNKNOWN_SERVER_ERROR;
     for (int attempt = 0; error != Errors.NONE; attempt++) {
       assertThat(attempt).isLessThan(100);
-      ClusterFixture.setPaused(paused, attempt < 40);
+      ClusterFixture.setPaused(paused, attempt < failedAttemptCount);
       connection.sendRequest(affected.createRequest(-1, createBatch("a")), NEWER_VERSION);
       error = awaitError();
       sharded.simulator.runFor(Duration.ofMillis(100));
