@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -34,6 +35,19 @@ public final class WireClient implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Connects with a software name, so that the broker does not act as the client's gateway. */
+  static WireClient connectNamed(TestCluster cluster, int brokerId) {
+    var client = new WireClient(cluster, brokerId);
+    client.callApi(createHandshake(), 3);
+    return client;
+  }
+
+  static ApiVersionsRequestData createHandshake() {
+    return new ApiVersionsRequestData()
+        .setClientSoftwareName("wire-client")
+        .setClientSoftwareVersion("1");
   }
 
   public AbstractResponse callApi(AbstractRequest request) {

@@ -121,7 +121,7 @@ class KafkaFailoverTest {
     TestCluster.waitUntil(
         "the roll changes the leader", () -> topic.findLeaderId(0) != oldLeaderId);
 
-    try (var oldLeader = new WireClient(CLUSTER, oldLeaderId)) {
+    try (var oldLeader = WireClient.connectNamed(CLUSTER, oldLeaderId)) {
       var response =
           (ProduceResponseData)
               oldLeader.callApi(topic.createProduce(0, createBatch(1, 1, 300_000)), 13);
@@ -148,7 +148,7 @@ class KafkaFailoverTest {
   void reportsNoStaleOffsetFromDeposedLeader() {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
     int oldLeaderId = topic.findLeaderId(0);
-    try (var oldLeader = new WireClient(CLUSTER, oldLeaderId)) {
+    try (var oldLeader = WireClient.connectNamed(CLUSTER, oldLeaderId)) {
       topic.produceWithRetries(0, createBatch(1, 0, 10));
       assertThat(topic.produceBatch(oldLeader, 0, createBatch(1, 0, 10)).baseOffset()).isZero();
       CLUSTER.pauseBrokers(List.of(oldLeaderId));
@@ -181,7 +181,7 @@ class KafkaFailoverTest {
     int leaderId = topic.findLeaderId(0);
     List<Integer> otherIds = CLUSTER.getBrokerIds().stream().filter(id -> id != leaderId).toList();
     CLUSTER.pauseBrokers(otherIds);
-    try (var leader = new WireClient(CLUSTER, leaderId)) {
+    try (var leader = WireClient.connectNamed(CLUSTER, leaderId)) {
       leader.sendRequest(topic.createProduce(0, createBatch(1, 1, 10)), 13);
       leader.sendRequest(topic.createProduce(0, createBatch(1, 1, 10)), 13);
       for (int count = 0; count < 2; count++) {

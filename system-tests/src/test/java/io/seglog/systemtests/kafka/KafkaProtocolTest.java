@@ -143,7 +143,7 @@ class KafkaProtocolTest {
       for (int sequence = 0; sequence < 5; sequence++) {
         leader.sendRequest(topic.createProduce(0, createBatch(1, sequence, 10)), PRODUCE_VERSION);
       }
-      leader.sendRequest(new ApiVersionsRequestData(), 0);
+      leader.sendRequest(WireClient.createHandshake(), 3);
       for (int offset = 0; offset < 5; offset++) {
         assertThat(getProduceResult(leader.receiveResponse()).baseOffset()).isEqualTo(offset);
       }
@@ -174,16 +174,16 @@ class KafkaProtocolTest {
   void servesEveryAdvertisedVersionOfProduceFetchAndMetadata() {
     WireTopic topic = createTopic(1);
     try (WireClient leader = topic.connectToLeader(0);
-        var follower = new WireClient(CLUSTER, (topic.findLeaderId(0) + 1) % 3)) {
+        var follower = WireClient.connectNamed(CLUSTER, (topic.findLeaderId(0) + 1) % 3);
+        var gateway = new WireClient(CLUSTER, (topic.findLeaderId(0) + 1) % 3)) {
       for (int version = 3; version <= 13; version++) {
         ProduceRequestData request = topic.createProduce(0, createBatch(version, 0, 10));
         assertThat(getProduceResult(leader.callApi(request, version)).baseOffset())
             .isEqualTo(version - 3);
-        // The follower forwards the retry of a client that may be KafkaJS.
-        var retry = getProduceResult(follower.callApi(request, version));
-        assertThat(Errors.forCode(retry.errorCode()))
-            .isEqualTo(version <= 7 ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
-        assertThat(retry.baseOffset()).isEqualTo(version <= 7 ? version - 3 : -1);
+        assertThat(getProduceResult(follower.callApi(request, version)).errorCode())
+            .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+        assertThat(getProduceResult(gateway.callApi(request, version)).baseOffset())
+            .isEqualTo(version - 3);
       }
       for (int version = 4; version <= FETCH_VERSION; version++) {
         FetchRequestData request = topic.createFetch(List.of(0), 0);

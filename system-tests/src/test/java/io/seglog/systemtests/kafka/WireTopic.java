@@ -91,7 +91,7 @@ record WireTopic(TestCluster cluster, String name, Uuid id) {
   }
 
   WireClient connectToLeader(int index) {
-    return new WireClient(cluster, findLeaderId(index));
+    return WireClient.connectNamed(cluster, findLeaderId(index));
   }
 
   long findEndOffset(int index) {
