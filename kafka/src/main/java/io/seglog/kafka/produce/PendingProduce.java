@@ -44,6 +44,10 @@ final class PendingProduce {
   private final AdapterContext context;
   private final IntFunction<LoopAppenders> appendersByLoop;
   private final KafkaCall<ProduceRequest> call;
+
+  /** Other loops read it, and another ApiVersions request can replace that of the connection. */
+  private final ClientProfile profile;
+
   private final ProduceResponder responder;
   private final boolean followsOutputClose;
   private final ProduceResponseData response = new ProduceResponseData();
@@ -71,6 +75,7 @@ final class PendingProduce {
     this.appendersByLoop = appendersByLoop;
     this.context = context;
     this.call = call;
+    profile = call.getConnection().getProfile();
     this.responder = responder;
     startNanos = context.getNanoTime();
     notBeforeNanos = responder.getCaughtUpNanos();
@@ -108,11 +113,11 @@ final class PendingProduce {
   }
 
   ClientProfile getProfile() {
-    return call.getConnection().getProfile();
+    return profile;
   }
 
   boolean isRetriedByBroker() {
-    return getProfile().needsBrokerRetries(call.getRequest());
+    return profile.needsBrokerRetries(call.getRequest());
   }
 
   /**
@@ -120,11 +125,11 @@ final class PendingProduce {
    * gateway client may have few retries or none, and KafkaJS repeats the stored part of a send too.
    */
   boolean awaitsShard() {
-    return getProfile().usesGateway() && expectsResponse();
+    return profile.usesGateway() && expectsResponse();
   }
 
   boolean mayReuseSequences() {
-    return getProfile().mayReuseSequences(call.getRequest()) && expectsResponse();
+    return profile.mayReuseSequences(call.getRequest()) && expectsResponse();
   }
 
   /** Returns whether the connection has closed before the response. Thread-safe. */
