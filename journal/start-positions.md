@@ -55,6 +55,7 @@ or no rebalance at all, which would stop the healthy topics of a failed member. 
 Wrong guesses:
 
 - I first refused retryably whenever the group was stable. A heartbeat can tell a member to join while the state machine is still stable, and Java retries its commit before it joins. The refusal is now final after such a heartbeat.
+- Every refused OffsetFetch still forced the rebalance, as in 0.3, so a lag monitor could cause the skip. Only a fetch that an assignment is waiting for does so now.
 - I first counted a position as unknown from the assignment on. A member that has fetched no offset has none, and three tests that kill a shard right after the assignment showed that.
 
 ## Cost of a first subscription

@@ -193,6 +193,11 @@ final class GroupTopics {
         && topicsByName.values().stream().noneMatch(topic -> topic.getGate().isRebalanceRequired());
   }
 
+  /** As {@link TrackedTopic#hasUnknownPosition}, for any topic. */
+  boolean hasUnknownPosition() {
+    return topicsByName.values().stream().anyMatch(TrackedTopic::hasUnknownPosition);
+  }
+
   /** Tracks the topics of the cluster that match a member's pattern. */
   void loadMatchingTopics(Runnable callback) {
     listMatchingTopics("", new LinkedHashMap<>(), callback);

@@ -147,7 +147,12 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     if (getState() instanceof TopicState.Loading) {
       resolver.awaitState(/* needsNewLookup= */ false, () -> awaitCommits(callback));
     } else if (isShardUnavailable() || (current == null && gate.findTopic().isPresent())) {
-      requireRebalance(); // A new owner waits for the offsets of all its ranges together.
+      // A new owner waits for the offsets of all its ranges together. Any other sender, such as a
+      // lag monitor, must not cost the members a position.
+      if ((current != null && current.starts().awaitsFetch())
+          || !group.getTopics().hasUnknownPosition()) {
+        requireRebalance();
+      }
       callback.accept(getState().toResult().flatMap(_ -> Result.DONE));
     } else if (current != null) {
       current.writer().awaitWrites(callback);

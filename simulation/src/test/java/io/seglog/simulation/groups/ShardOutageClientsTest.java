@@ -404,6 +404,21 @@ class ShardOutageClientsTest {
     assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "true, REBALANCE_IN_PROGRESS"})
+  void givesUpUnknownPositionOnlyForFetchOfNewOwner(boolean hasNewOwner, Errors expectedError) {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    ClassicMember member = startMember(JAVA);
+    if (hasNewOwner) {
+      member.takeRanges(AFFECTED_TOPIC, 1);
+    }
+    stopShard();
+
+    cluster.connectKafkaClient().callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(expectedError);
+  }
+
   @Test
   void leavesRangeWithUnknownPositionWithKip848OwnerThatCommits() {
     cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
