@@ -26,7 +26,12 @@ public final class ShardSnapshots {
   /** Each version only adds fields, so one decoder reads them all. */
   private static final int VERSION = 4;
 
-  private static final int CHUNK_SIZE_BYTES = 1 << 20;
+  /**
+   * A receiver holds each chunk as one array. With its header, an array of a whole MiB would take
+   * two of G1's smallest regions.
+   */
+  private static final int CHUNK_SIZE_BYTES = (1 << 20) - 64;
+
   private static final int BUFFER_SIZE_BYTES = 16 << 10;
 
   private ShardSnapshots() {}

@@ -81,7 +81,7 @@ class ShardSnapshotsTest {
 
     assertThat(ShardSnapshots.captureState(shard.state).get())
         .hasSizeGreaterThan(1)
-        .allMatch(chunk -> chunk.size() <= 1 << 20);
+        .allMatch(chunk -> chunk.size() <= (1 << 20) - 32);
     shard.restoreFromSnapshot();
     assertThat(shard.state.getTopics().getRangeCount()).isEqualTo(600_000);
   }
