@@ -164,6 +164,10 @@ final class LocalMember {
     });
   }
 
+  boolean isEncodingSnapshot() {
+    return !snapshotCallbacks.isEmpty();
+  }
+
   void installSnapshot(RaftSnapshot snapshot) {
     // A snapshot that the application rejects must not replace the stored state.
     driver.restoreSnapshot(snapshot);

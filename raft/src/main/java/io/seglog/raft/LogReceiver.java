@@ -54,7 +54,10 @@ final class LogReceiver {
   boolean receiveChunk(SnapshotChunk chunk) {
     SnapshotHeader header = chunk.getHeader();
     long lastIndex = header.getLastPosition().getIndex();
-    if (lastIndex <= local.getCommitIndex() || local.storage.isSnapshotInstallPending()) {
+    // The heap may not hold this snapshot beside another one.
+    if (lastIndex <= local.getCommitIndex()
+        || local.storage.isSnapshotInstallPending()
+        || local.isEncodingSnapshot()) {
       return false;
     }
     if (lastIndex != snapshotIndex) {

@@ -125,6 +125,23 @@ class LogReplicationTest {
     assertThat(follower.node.getSnapshotBytes()).isEqualTo(snapshotBytes);
   }
 
+  @Test
+  void receivesNoSnapshotWhileItEncodesItsOwn() {
+    TestGroup group = createGroupWithLargeSnapshots();
+    TestMember follower = group.getMember('B');
+    follower.diskHung = true;
+    group.commitCommands('A', "ABC", 35);
+    group.commitCommands('A', "AC", 5000);
+
+    group.sendHeartbeats('A', "ABC");
+    group.sendHeartbeats('A', "ABC");
+
+    assertThat(group.eventCounts).doesNotContainKey(RaftEvent.SNAPSHOTS_INSTALLED);
+    follower.diskHung = false;
+    group.assertConvergence("ABC");
+    assertThat(group.eventCounts).containsKey(RaftEvent.SNAPSHOTS_INSTALLED);
+  }
+
   /** Only B is low on memory. */
   private static TestGroup createGroupWithLargeSnapshots() {
     var group = new TestGroup("ABC", new RaftOptions(1500, 1 << 20), 1);
