@@ -46,6 +46,17 @@ A replicated history must fit its smallest voter, so brokers gossip their share,
 
 `HeapAccountingTest` first failed with -143 and -220 B per topic: the estimates of caches and groups are upper bounds, and their margins would have hidden an omission.
 It now empties the caches and waits until the groups unload. The remaining error is -6 B per topic and broker, against a limit of 48.
+With the deleted replicas left out of the tree, it fails with 176 B. It takes about 90 s, of which it waits for 60.
+
+## Results
+
+One run each, with 128 MiB of heap on a busy host.
+
+| Check | Result |
+|---|---|
+| Kafka's admin client creates, alters and deletes topics, with 64 shards | 275,200 topics without a failed call; 0.3 ended after about 132,000 |
+| 68,800 topics churn, and then written ranges fill the brokers | 49,152 ranges, and no exit |
+| 0.3 fills the brokers with 49,152 written ranges, and is killed | 0.4 starts, and serves appends, reads and a delete |
 
 ## Limits that remain
 

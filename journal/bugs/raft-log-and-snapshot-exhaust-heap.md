@@ -1,6 +1,6 @@
 # A full shard's Raft log and next snapshot exhaust a small heap
 
-**Status:** partly fixed. Open for offset metadata of thousands of non-ASCII characters.
+**Status:** partly fixed. Open for a leader that compacts during a snapshot transfer.
 
 **Found by:** the model-run check of the core.
 
@@ -24,3 +24,20 @@ On a shard at its offset limit, a Kafka offset reset can get no answer for 30 s 
 
 **Test:** `LogReplicationTest.keepsShortLogWhileMemoryIsLow` fails without the lower threshold, and `encodesNoEarlySnapshotUntilPreviousOneIsDurable` without the wait.
 On real processes with commits for 1,600 topics, brokers exited in 2 of 2 runs without the fix and in 0 of 4 with it, including runs that paused or killed a broker. The open case needs a real heap, and has no test.
+
+## Non-ASCII metadata
+
+Three brokers with 48 MiB of heap held one shard with 21,000 long-named topics. Eight clients reset 1,600 offsets with 4,000 Chinese characters of metadata for 85 s, and two brokers were paused for 6 s each.
+Each step removed the cause that the previous heap dump showed.
+
+| Build | Runs with an exit | Cause |
+|---|---|---|
+| 0.3 | 1 of 1: two brokers, before any pause | A character counted 2 bytes, and took 2 in the state and 3 in its snapshot. |
+| The limit counts twice the UTF-8 size, from command version 5 | 2 of 2, after a pause | A follower held 10 received chunks of exactly 1 MiB, each in two regions of G1. |
+| Chunks are 64 bytes smaller | 1 of 3 | A follower encoded its own snapshot while it received the leader's. |
+| It accepts no chunk while it encodes | 1 of 6 | The leader encoded a snapshot while it still sent the previous one. This remains; see the cost above. |
+
+The added size counts only in the admission. In the shard's estimate, it would have pushed a broker that 0.3 had filled over its limit for segments.
+`OffsetTableTest.countsMetadataByItsEncodedSizeFromVersion5`, `ShardSnapshotsTest.restoresStateThatSpansSeveralChunks` and `LogReplicationTest.receivesNoSnapshotWhileItEncodesItsOwn` cover the three steps.
+
+In these 11 runs of 0.4, every offset reset was answered, the slowest after 19 s. The unanswered reset was thus not reproduced, and its cause is still unknown.
