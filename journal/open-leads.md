@@ -7,9 +7,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once: `seal-unclean` dropped the last intact copy of a batch whose block returned ten I/O errors in a row and later recovered. By design, that counts as a bad sector.
 - Read: the unclean seal of an active segment does not check the storage id of an unlisted broker that answers. A stale copy of a group with members is not merged with a later one, and could hide its reads.
 - Read: a quota's measuring broker whose clock is ahead can ignore another one's estimates for as long as the skew. Each change of the measurement's sources drops one interval's growth.
-- Seen: a KafkaJS `acks=0` batch for an intact active segment was dropped in a shard outage. By reading, the lookups of a leader without a cached id outlast the batch's retry time.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
-- Seen once: a non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0`.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did. Two more checks saw the same with librdkafka 2.0.2.
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
@@ -18,10 +16,18 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen once: a decommission failed as cancelled after its target was restored from an active broker's backup.
 - Read: a possibly stored forwarded `acks=0` batch can be dropped after 30 s at a range that is full of producers. A stop may not await a batch that waits behind forwarded ones beyond its timeout.
 - Seen twice, and not traced: six restarts gave librdkafka with `acks=0` 10 and 6 inversions, against 2 and 4 at 231b74e8.
-- Read: idempotent sarama with its own client id looks like KafkaJS, and gets the Produce errors that are meant for that library.
 - Read: a sarama or KafkaJS commit that is its connection's first after the group moved away and back is not fenced.
-- Read: a delayed KafkaJS send may create a deleted topic again.
 - Seen once: two KIP-848 Java members shared ranges for 0.4 s at their start.
+
+### Leads of Kafka producers that were run again
+
+[Produce behind a gateway](gateway-produce.md) has the workload and all figures.
+
+| Lead | 0.3 | 0.4 |
+|---|---|---|
+| A non-idempotent KafkaJS producer lost one acknowledged record at a decommission, and three with `acks=0` | Not reproduced in eight decommissions. Idempotent producers with concurrent sends lost 35 records in them, and non-idempotent ones 92 in three kills. The client's omission of a broker from a retry is the likely cause. | No producer lost a record in six decommissions. |
+| One duplicate of idempotent KafkaJS at a kill | Reproduced: 29 records in three kills, all without a key. | 13 in each of three such runs, all without a key. The client partitions them anew, which is a client limitation. |
+| A KafkaJS `acks=0` batch for an intact segment was dropped in a shard outage | Not run. Such a batch did not get the id of a route hint. | Fixed: `GatewayProduceTest.forwardsFirstBatchInShardOutage` fails without that id. |
 
 ## Possible outage
 
@@ -45,7 +51,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: librdkafka 2.0.2 members appeared to hang in `close()` after a topic's deletion. One replica behind a link of 2 Mbit/s cut a native catch-up by about 90%.
 - Seen: in a shard outage, kafka-python 2.3's `describe_topics` raised "31 is not a valid ACLOperation".
 - Read: an expired call can close the Raft connection to a broker that accepts no new ones.
-- Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2; one duplicate of idempotent KafkaJS at a kill.
+- Seen on overloaded CPUs, and not traced: group stalls of 30 to 50 s under churn and kills; two owners for 1 to 2 s at a kill during the upgrade from 0.2.
 - Seen once each on overloaded CPUs, and not traced: a cooperative Java group stalled for 48 s when a member left and a topic grew and was recreated smaller within 5 s; a static KIP-848 member got `UNRELEASED_INSTANCE_ID` after its librdkafka predecessor had run for 1 s.
 - Read: a KIP-848 member that joins before the coordinator's first failed lookup of an outage can still receive an unavailable range.
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.

@@ -1,6 +1,6 @@
 # A KafkaJS send succeeds without some records when a leader is paused or cut off
 
-**Status:** fixed, except for `idempotent: true` while brokers of 0.1 or 0.2 remain.
+**Status:** fixed. In 0.4, [the gateway](../gateway-produce.md) replaces the final errors.
 
 **Found by:** The model-run client check.
 

@@ -1,6 +1,6 @@
 # A KafkaJS send to a recreated topic succeeds without some records
 
-**Status:** fixed. During an upgrade, an idempotent producer can still lose records of a send that names a missing partition, or a topic that stays deleted for 10 s: see [the failover bug](client4-kafkajs-failover-loses-records.md).
+**Status:** fixed. In 0.4, [the gateway](../gateway-produce.md) replaces the wait for the topic.
 
 **Found by:** The model-run client check.
 

@@ -1,6 +1,6 @@
 # Idempotent KafkaJS stores records twice at a stop or decommission
 
-**Status:** open
+**Status:** fixed in 0.4 by [the gateway](../gateway-produce.md).
 
 **Found by:** the model-run check of the [fix of its lost records](kafkajs-planned-disconnect-loses-records.md).
 

@@ -1,6 +1,6 @@
 # Idempotent KafkaJS loses part of a send at a stop or decommission
 
-**Status:** partly fixed. The rest is the client's defect.
+**Status:** fixed in 0.4 by [the gateway](../gateway-produce.md), which replaces the rules below.
 
 **Found by:** the model-run check of the produce fixes.
 

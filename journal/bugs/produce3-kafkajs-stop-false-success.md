@@ -1,6 +1,6 @@
 # A graceful stop makes KafkaJS lose an acknowledged record
 
-**Status:** fixed. An idempotent send to several brokers has [its own entry](kafkajs-planned-disconnect-loses-records.md).
+**Status:** fixed. In 0.4, [the gateway](../gateway-produce.md) replaces the rules below.
 
 **Found by:** The model-run check of the produce fixes. Release 0.2 does not have the bug.
 

@@ -1,6 +1,6 @@
 # A KafkaJS producer no longer recreated its deleted topic
 
-**Status:** fixed. It was a regression from 0.2.
+**Status:** fixed. In 0.4, the retriable error behind [the gateway](../gateway-produce.md) replaces the creation by Produce.
 
 **Found by:** the model-run check of the fixes.
 
