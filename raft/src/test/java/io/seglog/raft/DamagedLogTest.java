@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.message.raft.RaftRecord;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A and B lose entries at once, but know their terms, their votes and where their logs ended. */
 class DamagedLogTest {
@@ -196,14 +195,16 @@ class DamagedLogTest {
     member.restartOn(member.disk.withSkippedRecord(recordIndex));
   }
 
-  /** C has every entry, but A and B cannot prove their terms, votes and last positions. */
+  /**
+   * A and B cannot prove that C has every entry, so only an operator's shard recovery may use its
+   * log.
+   */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void recoversFromIntactVoterAfterDamageWithoutSummary() {
+  void electsNoLeaderAfterDamageWithoutSummary() {
     group.commitCommands('A', "ABC", 3);
     damageRecordsWithoutSummary();
 
-    group.assertConvergence("ABC");
+    group.assertNoLeaderIsElected("ABC");
   }
 
   private void damageRecordsWithoutSummary() {

@@ -303,6 +303,8 @@ class SecurityTest extends SecuredClusterTest {
             "usage --prefix visible",
             "quota set alice. 1GiB",
             "quota remove alice.",
+            "shard recover 0 --accept-data-loss",
+            "shard resume-cleanup 0",
             "topic defaults --config retention.ms=1")) {
       cluster.runCommand(command + asAlice).requireFailure(1, "NOT_AUTHORIZED");
     }

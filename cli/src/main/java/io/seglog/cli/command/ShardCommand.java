@@ -4,6 +4,7 @@ import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
 import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.Comparator;
 import java.util.List;
@@ -80,10 +81,22 @@ public final class ShardCommand {
   void resumeCleanup(
       @Parameters(paramLabel = "ID", converter = Converters.Index.class, description = "Shard id.")
           int shardId,
+      @Option(
+              names = "--delete-unlisted",
+              description =
+                  "Also deletes the records that only brokers which missed the recovery hold.")
+          boolean deletesUnlisted,
       @Mixin ClientOptions options) {
     try (SeglogClient client = options.connectClient()) {
       Admin admin = client.getAdmin();
-      admin.resumeShardCleanup(shardId, getShard(admin, shardId).getGeneration()).join();
+      admin
+          .resumeShardCleanup(
+              ResumeCleanup.newBuilder()
+                  .setShardId(shardId)
+                  .setGeneration(getShard(admin, shardId).getGeneration())
+                  .setDeletesUnlistedReplicas(deletesUnlisted)
+                  .build())
+          .join();
     }
     terminal.printResult(
         options.json,

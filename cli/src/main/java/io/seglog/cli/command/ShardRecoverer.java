@@ -11,9 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Polls the recovery of one shard until it serves every range that waits for no broker. */
@@ -26,7 +27,7 @@ final class ShardRecoverer {
   private final Duration timeout;
   private final int shardId;
   private final int knownGeneration;
-  private final Set<TopicRange> attemptedRanges = new HashSet<>();
+  private final Set<String> attemptedRanges = new HashSet<>();
   private final List<String> sealedRanges = new ArrayList<>();
   private RecoverShardResponse response = RecoverShardResponse.getDefaultInstance();
   private OptionalLong firstFailureNanos = OptionalLong.empty();
@@ -41,14 +42,13 @@ final class ShardRecoverer {
   }
 
   ShardRecoveryReports.Report recoverShard() {
-    Polling.waitUntil(NO_TIMEOUT, POLL_INTERVAL, () -> pollRecovery() && !sealLostRanges());
+    Polling.waitUntil(NO_TIMEOUT, POLL_INTERVAL, this::advanceRecovery);
     // The other stalled ranges have enough replicas, which are recovering them.
     Polling.waitUntil(
         timeout,
         POLL_INTERVAL,
         () ->
-            pollRecovery()
-                && !sealLostRanges()
+            advanceRecovery()
                 && response.getStalledRangesList().stream()
                     .allMatch(range -> countAbsentReplicas(range) > 1));
     return ShardRecoveryReports.createReport(
@@ -63,7 +63,15 @@ final class ShardRecoverer {
             .toList());
   }
 
-  private boolean pollRecovery() {
+  /** Returns whether the shard runs. A response names only the first few ranges to seal. */
+  private boolean advanceRecovery() {
+    do {
+      pollRecovery();
+    } while (sealLostRanges());
+    return response.hasGeneration();
+  }
+
+  private void pollRecovery() {
     String previousWork = response.getRemainingWork();
     response = admin.recoverShard(shardId, knownGeneration).join();
     if (!response.getPreviousFailure().isEmpty()) {
@@ -81,7 +89,6 @@ final class ShardRecoverer {
     if (!response.hasGeneration() && !response.getRemainingWork().equals(previousWork)) {
       terminal.printMessage("Shard %d: %s".formatted(shardId, response.getRemainingWork()));
     }
-    return response.hasGeneration();
   }
 
   /** Seals the ranges for which nothing can return. Returns whether further ones may follow. */
@@ -92,21 +99,23 @@ final class ShardRecoverer {
                 .filter(range -> range.getLostBrokerIdsCount() > 1),
             response.getLostSegmentRangesList().stream())
         .filter(range -> range.getAwaitedBrokerIdsCount() == 0)
-        .forEach(this::sealRange);
+        .filter(range -> attemptedRanges.add(formatRange(range)))
+        .map(this::sealRange)
+        .toList()
+        .forEach(seal -> seal.join().ifPresent(sealedRanges::add));
     return sealedRanges.size() > previousCount;
   }
 
-  private void sealRange(StalledRange range) {
-    var topicRange = new TopicRange(range.getTopicName(), range.getRangeIndex());
-    if (attemptedRanges.add(topicRange)) {
-      try {
-        admin.sealUncleanly(topicRange).join();
-        sealedRanges.add(formatRange(range));
-      } catch (CompletionException e) {
-        terminal.printMessage(
-            "Range %s is not sealed: %s".formatted(formatRange(range), e.getMessage()));
-      }
-    }
+  /** Yields the range's name if it is sealed. */
+  private CompletableFuture<Optional<String>> sealRange(StalledRange range) {
+    return admin
+        .sealUncleanly(new TopicRange(range.getTopicName(), range.getRangeIndex()))
+        .thenApply(_ -> Optional.of(formatRange(range)))
+        .exceptionally(cause -> {
+          terminal.printMessage(
+              "Range %s is not sealed: %s".formatted(formatRange(range), cause.getMessage()));
+          return Optional.empty();
+        });
   }
 
   private static int countAbsentReplicas(StalledRange range) {

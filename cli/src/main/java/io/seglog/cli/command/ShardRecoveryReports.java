@@ -106,8 +106,8 @@ final class ShardRecoveryReports {
     }
     if (!sealedRanges.isEmpty()) {
       losses.add(
-          "Records on lost disks in the ranges that were sealed uncleanly: "
-              + String.join(", ", sealedRanges));
+          "Records on lost disks in %d ranges that were sealed uncleanly, such as %s."
+              .formatted(sealedRanges.size(), sealedRanges.getFirst()));
     }
     return losses;
   }

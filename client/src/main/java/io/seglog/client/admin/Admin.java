@@ -17,6 +17,7 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.UsageReport;
 import java.util.List;
@@ -188,10 +189,9 @@ public final class Admin {
         callback -> getCore().recoverShard(shardId, knownGeneration, callback));
   }
 
-  /** Resumes the retention and compaction that the recovery of {@code generation} has suspended. */
-  public CompletableFuture<Empty> resumeShardCleanup(int shardId, int generation) {
-    return loop.submitOperation(
-        callback -> getCore().resumeShardCleanup(shardId, generation, callback));
+  /** Resumes the retention and compaction that the recovery of a shard has suspended. */
+  public CompletableFuture<Empty> resumeShardCleanup(ResumeCleanup request) {
+    return loop.submitOperation(callback -> getCore().resumeShardCleanup(request, callback));
   }
 
   /** Returns one broker's view of the brokers and shards, which may be slightly out of date. */

@@ -311,9 +311,8 @@ public final class AdminCore {
     control.call(OperatorMethods.RECOVER_SHARD, request.build(), timeoutNanos, callback);
   }
 
-  public void resumeShardCleanup(int shardId, int generation, Consumer<Result<Empty>> callback) {
-    var request = ResumeCleanup.newBuilder().setShardId(shardId).setGeneration(generation);
-    control.call(OperatorMethods.RESUME_SHARD_CLEANUP, request.build(), timeoutNanos, callback);
+  public void resumeShardCleanup(ResumeCleanup request, Consumer<Result<Empty>> callback) {
+    control.call(OperatorMethods.RESUME_SHARD_CLEANUP, request, timeoutNanos, callback);
   }
 
   public void initializeCluster(

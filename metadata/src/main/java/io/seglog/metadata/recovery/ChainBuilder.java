@@ -2,6 +2,7 @@ package io.seglog.metadata.recovery;
 
 import io.seglog.metadata.recovery.ShardInventory.Copy;
 import io.seglog.metadata.state.RecoveredState.Chain;
+import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.SegmentInfo;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ final class ChainBuilder {
   /**
    * What holds for the whole shard.
    *
-   * @param sourceLags some replica proves a committed change that the source lacks
+   * @param mayLag the lost log may have had committed entries that the source lacks
    * @param mayHideSegments the missing directories may hold a segment of which nothing is known
    */
-  record Findings(boolean sourceLags, boolean mayHideSegments) {}
+  record Findings(boolean mayLag, boolean mayHideSegments) {}
 
   private static final long GAP_SIZE = Segments.MAX_RECORD_COUNT;
 
@@ -40,10 +41,11 @@ final class ChainBuilder {
 
   /** Call it once. {@code topicFirstEpoch} precedes the epoch of every segment. */
   Chain buildChain(int topicFirstEpoch) {
-    Optional<SegmentInfo> active = evidence.findActiveSegment(findings.sourceLags());
+    Optional<SegmentInfo> active = evidence.findActiveSegment(findings.mayLag());
     List<SegmentInfo> selected = evidence.selectSegments(active.isEmpty());
-    List<SegmentInfo> segments = selected.stream().dropWhile(evidence::isDeleted).toList();
     long minEndOffset = active.isPresent() ? source.endOffset() : evidence.findMaxBaseOffset();
+    List<SegmentInfo> segments =
+        selected.subList(countDeletedPrefix(selected, minEndOffset), selected.size());
     lastEpoch = topicFirstEpoch;
     endOffset =
         source.sealed().isEmpty() ? source.endOffset() : source.sealed().getFirst().getBaseOffset();
@@ -73,6 +75,33 @@ final class ChainBuilder {
     return new Chain(startOffset, sealed, endOffset, active);
   }
 
+  /**
+   * Counts the oldest segments that retention or a trim has removed. A broker that missed this
+   * still has some, which would otherwise precede offsets at which every consumer stops.
+   */
+  private int countDeletedPrefix(List<SegmentInfo> segments, long minEndOffset) {
+    int count = 0;
+    for (int index = 0; index < segments.size(); index++) {
+      SegmentInfo segment = segments.get(index);
+      List<Copy> copies = evidence.listCopies(segment.getEpoch());
+      if (copies.size() >= ReplicaSet.FULL_SIZE
+          || (segment.getEpoch() < 0 && !evidence.isKnown(segment))) {
+        break;
+      }
+      long nextOffset =
+          index + 1 < segments.size()
+              ? segments.get(index + 1).getBaseOffset()
+              : Math.max(minEndOffset, segment.getEndOffset());
+      boolean precedesHole = (nextOffset - segment.getEndOffset()) % GAP_SIZE != 0;
+      if (evidence.isDeleted(segment)
+          || (precedesHole
+              && (!findings.mayHideSegments() || lists.isAbsentSomewhere(segment, copies)))) {
+        count = index + 1;
+      }
+    }
+    return count;
+  }
+
   /** Returns whether the range continues after a new gap, now or after its active segment. */
   boolean hasNewGap() {
     return gapAdded;
@@ -84,18 +113,18 @@ final class ChainBuilder {
    */
   private boolean mayLackTail(long startOffset) {
     if (sealed.isEmpty() || startOffset > endOffset) {
-      return findings.sourceLags();
+      return findings.mayLag() || source.active().isPresent();
     }
     SegmentInfo last = sealed.getLast();
     List<Copy> copies = evidence.listCopies(last.getEpoch());
     boolean hasKnownEnd =
         source.sealed().contains(last)
-            || copies.stream().anyMatch(copy -> copy.replica().hasSealedEndOffset());
+            ? source.active().isEmpty()
+            : copies.stream().anyMatch(copy -> copy.replica().hasSealedEndOffset());
     long damagedCount = copies.stream().filter(copy -> copy.replica().getDamaged()).count();
-    return findings.sourceLags()
-        && (hasKnownEnd
-            ? lists.wasDeletedSomewhere(last, copies)
-            : damagedCount + lists.missingStorages().size() > 1);
+    return hasKnownEnd
+        ? findings.mayLag() && lists.wasDeletedSomewhere(last, copies)
+        : damagedCount + lists.missingStorages().size() > 1;
   }
 
   /** Returns for each segment the highest first epoch that leaves one to each later segment. */

@@ -18,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Compares one range of the source with its data replicas, and selects the segments to keep. */
@@ -76,18 +77,33 @@ final class RangeEvidence {
   }
 
   /**
-   * Returns the source's active segment if nothing shows its end. Its replicas then recover it as
-   * usual. With {@code sourceLags}, one that two of them lack may have been sealed and deleted.
+   * Returns the source's active segment if its replicas should recover it as usual. One that only
+   * missing directories hold waits for them, since nothing of it could be served. With {@code
+   * mayLag}, one that two replicas lack may have been sealed and deleted.
    */
-  Optional<SegmentInfo> findActiveSegment(boolean sourceLags) {
+  Optional<SegmentInfo> findActiveSegment(boolean mayLag) {
     return source
         .active()
         .filter(segment -> !showsEndOf(segment))
         .filter(segment ->
-            !sourceLags
-                || !listCopies(segment.getEpoch()).isEmpty()
-                || segment.getReplicasList().stream().filter(lists.inventory()::isExamined).count()
-                    < 2);
+            listCopies(segment.getEpoch()).isEmpty()
+                ? !mayLag || countReplicas(segment, lists.inventory()::isExamined) < 2
+                : canRecoverItself(segment));
+  }
+
+  /**
+   * Returns whether the leader's seal, or a fence quorum, is possible without the missing
+   * directories.
+   */
+  private boolean canRecoverItself(SegmentInfo active) {
+    ShardInventory inventory = lists.inventory();
+    return inventory.isRunning(active.getReplicas(0))
+        || countReplicas(active, inventory::isRunning) >= active.getReplicasCount() - 1
+        || countReplicas(active, inventory::isExamined) == active.getReplicasCount();
+  }
+
+  private static long countReplicas(SegmentInfo segment, Predicate<BrokerIdentity> filter) {
+    return segment.getReplicasList().stream().filter(filter).count();
   }
 
   /** Returns the highest offset at which any segment is known to have begun. */

@@ -27,6 +27,12 @@ record ReplicaLists(ShardInventory inventory, List<BrokerIdentity> missingStorag
         .anyMatch(storage -> copies.stream().noneMatch(copy -> copy.storage().equals(storage)));
   }
 
+  /** As {@link #wasDeletedSomewhere}, but also counts a replica that is not listed as complete. */
+  boolean isAbsentSomewhere(SegmentInfo segment, List<Copy> copies) {
+    return wasDeletedSomewhere(
+        segment.toBuilder().setCompleteReplicaMask(ReplicaSet.FULL_MASK).build(), copies);
+  }
+
   /** Returns whether an examined directory holds all of the corrected {@code segment}. */
   boolean isReadable(SegmentInfo segment) {
     return findHolder(segment).isPresent();

@@ -9,6 +9,7 @@ import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.StoredReplica;
 import io.seglog.protocol.message.StoredReplicaList;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,11 @@ public final class ShardInventory {
   private final NavigableMap<RangeId, List<Entry>> entriesByRange = new TreeMap<>();
   private final Map<Long, BrokerIdentity> examinedById = new LinkedHashMap<>();
 
+  private final Set<BrokerIdentity> processes = new HashSet<>();
+
   /** Records that {@code broker} holds {@code entries}, which may be one of several pages. */
   public void addEntries(BrokerIdentity broker, List<ShardInventoryPage.Entry> entries) {
+    processes.add(broker);
     BrokerIdentity storage =
         examinedById.computeIfAbsent(
             broker.getStorageId(), _ -> broker.toBuilder().clearIncarnation().build());
@@ -40,6 +44,11 @@ public final class ShardInventory {
 
   boolean isExamined(BrokerIdentity storage) {
     return examinedById.containsKey(storage.getStorageId());
+  }
+
+  /** Returns whether {@code process}, with its incarnation, has answered. */
+  boolean isRunning(BrokerIdentity process) {
+    return processes.contains(process);
   }
 
   BrokerIdentity getFirstStorage() {

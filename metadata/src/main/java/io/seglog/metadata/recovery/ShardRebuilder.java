@@ -79,11 +79,10 @@ public final class ShardRebuilder {
         .forEach(rangeId -> foundRangeCounts.put(rangeId.getTopicId(), rangeId.index() + 1));
     foundRangeCounts.keySet().forEach(this::addTopicIfUnknown);
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
-    boolean sourceLags = topics.stream().anyMatch(this::showsLaterChange);
-    boolean mayLag = sourceLags || source.mayLag();
+    boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
     var findings =
         new ChainBuilder.Findings(
-            sourceLags, mayLag && lists.missingStorages().size() >= MIN_COPY_COUNT);
+            mayLag, mayLag && lists.missingStorages().size() >= MIN_COPY_COUNT);
     generation.setLeavesGaps(findings.mayHideSegments() || state.hasPendingGaps());
     topics.forEach(topic -> rebuildTopic(topic, findings));
     report
@@ -241,18 +240,20 @@ public final class ShardRebuilder {
     }
   }
 
-  /** Keeps a replica that fits no chain, if it has offsets that no readable segment covers. */
+  /** Keeps a replica with offsets that no readable segment covers, also if it seems deleted. */
   private void protectUnlistedRecords(RangeEvidence evidence, Chain chain) {
     List<SegmentInfo> unreadable =
         chain.sealed().stream().filter(segment -> !lists.isReadable(segment)).toList();
     evidence
         .streamCopies()
         .filter(copy ->
-            unreadable.stream()
-                .anyMatch(segment ->
-                    segment.getEpoch() != copy.replica().getEpoch()
-                        && segment.getBaseOffset() < copy.replica().getEndOffset()
-                        && copy.replica().getBaseOffset() < segment.getEndOffset()))
+            (copy.replica().getBaseOffset() < copy.replica().getEndOffset()
+                    && copy.replica().getEndOffset() <= chain.startOffset())
+                || unreadable.stream()
+                    .anyMatch(segment ->
+                        segment.getEpoch() != copy.replica().getEpoch()
+                            && segment.getBaseOffset() < copy.replica().getEndOffset()
+                            && copy.replica().getBaseOffset() < segment.getEndOffset()))
         .forEach(copy -> unexaminedIds.add(copy.storage().getStorageId()));
   }
 

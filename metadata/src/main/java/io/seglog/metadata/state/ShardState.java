@@ -359,6 +359,9 @@ public final class ShardState {
               .formatted(request.getGeneration(), generation.getNumber()));
     }
     topics.listTopics().forEach(context::resumeCleanup);
+    if (request.getDeletesUnlistedReplicas()) {
+      generation = generation.toBuilder().clearUnexaminedStorageIds().build();
+    }
     return Reply.EMPTY;
   }
 

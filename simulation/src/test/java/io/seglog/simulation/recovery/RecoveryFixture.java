@@ -26,19 +26,24 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.server.Broker;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
@@ -56,7 +61,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -81,14 +85,11 @@ final class RecoveryFixture {
   final List<Failure> appendFailures = new ArrayList<>();
 
   final ClientContext client;
+  private final String clientHost;
   private ProducerCore producer;
   private long sentCount;
 
   RecoveryFixture(long seed, int brokerCount) {
-    this(seed, brokerCount, 1, UnaryOperator.identity());
-  }
-
-  RecoveryFixture(long seed, int brokerCount, int shardCount, UnaryOperator<Settings> overrides) {
     simulator = new Simulator(seed);
     Settings settings =
         Settings.DEFAULTS
@@ -97,14 +98,13 @@ final class RecoveryFixture {
             .withValue(StorageSettings.RESERVED_BYTES, "8MiB")
             .withValue(CompactionSettings.PRODUCER_DELAY, "0s")
             .withValue(HostingSettings.MIN_COMPACTION_BYTES, "8KiB")
+            .withValue(MaintenanceSettings.RECONCILE_INTERVAL, "20s")
             .withValue(HostingSettings.REPLACEMENT_DELAY, "90s");
-    cluster =
-        new SimulatedCluster(
-            simulator,
-            new ClusterProfile(brokerCount, 3, 2, shardCount, overrides.apply(settings)));
+    cluster = new SimulatedCluster(simulator, new ClusterProfile(brokerCount, 3, 2, 1, settings));
     IntStream.range(0, brokerCount).forEach(_ -> cluster.addBroker());
     cluster.getOperator().initializeCluster();
     client = cluster.addClient(Duration.ofSeconds(10));
+    clientHost = cluster.getMachines().getLast().getHostName();
     admin = new AdminCore(client);
     producer = createProducer();
     awaitHealth();
@@ -131,6 +131,10 @@ final class RecoveryFixture {
 
   List<TopicSummary> listTopics() {
     return this.<TopicListing>requireSuccess(callback -> admin.listTopics("", callback)).topics();
+  }
+
+  String getClientHost() {
+    return clientHost;
   }
 
   ClusterHealth getHealth() {
@@ -246,6 +250,26 @@ final class RecoveryFixture {
     }
   }
 
+  Result<OperationResult> submitOperation(Operation.Builder operation) {
+    Broker broker =
+        listVoters().stream()
+            .flatMap(member -> member.findInstance().stream())
+            .findFirst()
+            .orElseThrow();
+    return simulator.awaitResult(callback ->
+        broker
+            .getEventLoop()
+            .execute(() ->
+                broker
+                    .controlLoop()
+                    .router()
+                    .submitOperation(operation.build(), TIMEOUT.toNanos(), callback)));
+  }
+
+  List<SimulatedBroker> listOtherBrokers(List<SimulatedBroker> brokers) {
+    return cluster.getBrokers().stream().filter(broker -> !brokers.contains(broker)).toList();
+  }
+
   Result<RecoverShardResponse> requestRecovery(AdminCore sender, int knownGeneration) {
     return simulator.awaitResult(
         callback -> sender.recoverShard(SHARD_ID, knownGeneration, callback));
@@ -279,10 +303,13 @@ final class RecoveryFixture {
     return result.isSuccess() && result.getValue().hasGeneration();
   }
 
-  void resumeCleanup() {
-    int generation = getShard().getGeneration();
-    this.<Empty>requireSuccess(
-        callback -> admin.resumeShardCleanup(SHARD_ID, generation, callback));
+  void resumeCleanup(boolean deletesUnlisted) {
+    var request =
+        ResumeCleanup.newBuilder()
+            .setShardId(SHARD_ID)
+            .setGeneration(getShard().getGeneration())
+            .setDeletesUnlistedReplicas(deletesUnlisted);
+    this.<Empty>requireSuccess(callback -> admin.resumeShardCleanup(request.build(), callback));
   }
 
   Result<ManageBrokerResponse> declareLost(SimulatedBroker broker, boolean acceptsShardLoss) {

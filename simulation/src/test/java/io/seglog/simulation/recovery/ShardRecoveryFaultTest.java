@@ -51,8 +51,7 @@ class ShardRecoveryFaultTest {
     var fixture = new RecoveryFixture(seed, new SplittableRandom(seed).nextInt(minBrokerCount, 10));
     Sampler sampler = fixture.cluster.getSampler();
     List<SimulatedBroker> majority = writeHistory(fixture, sampler.drawBoolean(0.7));
-    List<SimulatedBroker> others =
-        fixture.cluster.getBrokers().stream().filter(broker -> !majority.contains(broker)).toList();
+    List<SimulatedBroker> others = fixture.listOtherBrokers(majority);
     IntStream.range(0, 60).forEach(index -> fixture.sendRecord("early", index % 3, index));
     fixture.simulator.runFor(sampler.drawDuration(0, 30));
     Set<Position> expected =
