@@ -19,6 +19,7 @@ import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.PingResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentPage;
@@ -188,6 +189,13 @@ final class ScriptedCluster {
     rpcNodes.add(rpc);
     rpc.registerMethod(
         ClientMethods.METADATA, call -> call.sendResult(executeOperation(call.getRequest())));
+    rpc.registerMethod(
+        ClientMethods.READ_CLUSTER_TIME,
+        call ->
+            call.sendResponse(
+                PingResponse.newBuilder()
+                    .setEpochMillis(rpc.getEnvironment().clock().getEpochMillis())
+                    .build()));
     rpc.registerMethod(ClientMethods.READ_SEGMENT, call -> readSegment(brokerId, call));
     rpc.registerMessage(
         MessageType.APPEND,

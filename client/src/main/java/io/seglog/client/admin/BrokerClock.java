@@ -2,11 +2,8 @@ package io.seglog.client.admin;
 
 import io.seglog.client.common.ClientContext;
 import io.seglog.protocol.ClientMethods;
-import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.PingResponse;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.ClockReading;
@@ -41,25 +38,14 @@ final class BrokerClock {
     }
     waitingCallbacks.add(callback);
     if (waitingCallbacks.size() == 1) {
-      requestTime(ClientMethods.READ_CLUSTER_TIME);
+      context
+          .getControlClient()
+          .call(
+              ClientMethods.READ_CLUSTER_TIME,
+              Empty.getDefaultInstance(),
+              context.getConfig().timeout().toNanos(),
+              result -> completeCallbacks(result.map(PingResponse::getEpochMillis)));
     }
-  }
-
-  private void requestTime(RpcMethod<Empty, PingResponse> method) {
-    context
-        .getControlClient()
-        .call(
-            method,
-            Empty.getDefaultInstance(),
-            context.getConfig().timeout().toNanos(),
-            result -> {
-              if (result.hasErrorCode(ErrorCode.UNSUPPORTED) && method.type() != MessageType.PING) {
-                // The broker runs an earlier release.
-                requestTime(ClientMethods.PING);
-              } else {
-                completeCallbacks(result.map(PingResponse::getEpochMillis));
-              }
-            });
   }
 
   private void completeCallbacks(Result<Long> epochMillis) {
