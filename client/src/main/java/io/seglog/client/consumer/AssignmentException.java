@@ -11,6 +11,7 @@ public final class AssignmentException extends SeglogException {
 
   private final String topic;
   private final int rangeIndex;
+  private final int recreationCount;
 
   AssignmentException(TopicRange range, Failure failure) {
     super(
@@ -20,9 +21,10 @@ public final class AssignmentException extends SeglogException {
             .build());
     topic = range.topic();
     rangeIndex = range.index();
+    recreationCount = range.recreationCount();
   }
 
   public TopicRange getRange() {
-    return new TopicRange(topic, rangeIndex);
+    return new TopicRange(topic, rangeIndex, recreationCount);
   }
 }

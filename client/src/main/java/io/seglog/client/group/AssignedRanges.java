@@ -133,7 +133,7 @@ final class AssignedRanges {
         .findPositions(topic)
         .thenApply(found ->
             range -> {
-              Long offset = found.committedOffsets().get(range);
+              Long offset = found.committedOffsets().get(range.withRecreationCount(0));
               return offset == null
                   ? resolvePosition(range, found.initialPosition().apply(range))
                   : CompletableFuture.completedFuture(createStart(offset, StartState.VALID));

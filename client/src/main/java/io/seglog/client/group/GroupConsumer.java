@@ -19,11 +19,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +51,8 @@ public final class GroupConsumer implements ClientLoop.Resource {
   /** The offsets that automatic commits store. */
   private final Map<TopicRange, Long> processedOffsets = new LinkedHashMap<>();
 
-  /** The id that each topic had when it was first assigned to this consumer. */
-  private final Map<String, TopicKey> firstTopicIdsByName = new HashMap<>();
+  /** The greatest position at a revocation, in any topic of a name. Keys have no recreations. */
+  private final Map<TopicRange, Long> revokedPositions = new HashMap<>();
 
   private volatile Assignment latestAssignment = Assignment.NONE;
   private volatile @Nullable Failure heartbeatRefusal;
@@ -134,48 +134,44 @@ public final class GroupConsumer implements ClientLoop.Resource {
    *
    * @throws SeglogException if any topic failed; the others may be committed. After {@code
    *     UNKNOWN_MEMBER} or a retryable failure, keep polling: the uncommitted records are delivered
-   *     again. {@code UNKNOWN_TOPIC} refuses an offset of a deleted topic. Take each range from
-   *     {@link ConsumerRecord#range}: after a recreation, one without a topic id is refused too.
+   *     again. {@code UNKNOWN_TOPIC} refuses an offset that may belong to a deleted topic. Take
+   *     each range from {@link ConsumerRecord#range}, which tells such a topic from its successor.
    */
   public synchronized void commit(Map<TopicRange, Long> offsets) {
+    Map<TopicRange, TopicRange> assignedRanges =
+        getAssignment().stream()
+            .collect(Collectors.toMap(range -> range.withRecreationCount(0), range -> range));
+    var validOffsets = new LinkedHashMap<TopicRange, Long>();
+    var refusedOffsets = new LinkedHashMap<TopicRange, Long>();
     offsets.forEach((range, offset) -> {
       Arguments.checkInterval("offset", offset, 0L, Long.MAX_VALUE);
-      if (!appliedAssignment
-          .topicIdsByRange()
-          .containsKey(new TopicRange(range.topic(), range.index()))) {
+      TopicRange assigned = assignedRanges.get(range.withRecreationCount(0));
+      if (assigned == null) {
         throw new IllegalArgumentException("range " + range + " is not assigned to this member");
       }
-    });
-    var validOffsets = new LinkedHashMap<TopicRange, Long>();
-    offsets.forEach((range, offset) -> {
-      if (isOfAssignedTopic(range)) {
-        validOffsets.put(range, offset);
+      // A caller's map keeps the entry of a deleted topic beside that of its successor.
+      if (offsets.containsKey(assigned)) {
+        validOffsets.put(assigned, offsets.get(assigned));
+      } else {
+        (isOnlyOfAssignedTopic(assigned, offset) ? validOffsets : refusedOffsets)
+            .put(assigned, offset);
       }
     });
     storeOffsets(validOffsets);
-    for (TopicRange range : offsets.keySet()) {
-      // A caller's map keeps the entry of a deleted topic beside that of its successor.
-      if (!validOffsets.containsKey(new TopicRange(range.topic(), range.index()))) {
-        throw new SeglogException(
-            Failures.create(
-                ErrorCode.UNKNOWN_TOPIC,
-                "the topic of %s was created again, and offset=%d %s"
-                    .formatted(
-                        range,
-                        offsets.get(range),
-                        range.topicId() == null
-                            ? "may belong to the deleted one; commit it under"
-                                + " ConsumerRecord.range()"
-                            : "belongs to the deleted one")));
-      }
+    refusedOffsets.keySet().removeAll(validOffsets.keySet());
+    if (!refusedOffsets.isEmpty()) {
+      throw new SeglogException(
+          Failures.create(
+              ErrorCode.UNKNOWN_TOPIC,
+              "offsets=%s may belong to a deleted topic; commit those of the recreated one under ConsumerRecord.range()"
+                  .formatted(refusedOffsets)));
     }
   }
 
-  /** A range without an id stands for the first topic of its name that this member has had. */
-  private boolean isOfAssignedTopic(TopicRange range) {
-    TopicKey topicId =
-        range.topicId() == null ? firstTopicIdsByName.get(range.topic()) : range.topicId().toKey();
-    return Objects.equals(topicId, appliedAssignment.topicIdsByRange().get(range));
+  /** Returns whether polls have reached {@code offset} in this topic, and in no deleted one. */
+  private boolean isOnlyOfAssignedTopic(TopicRange assigned, long offset) {
+    return offset <= ranges.getPositions().getOrDefault(assigned, 0L)
+        && offset > revokedPositions.getOrDefault(assigned.withRecreationCount(0), -1L);
   }
 
   private void storeOffsets(Map<TopicRange, Long> offsets) {
@@ -226,12 +222,13 @@ public final class GroupConsumer implements ClientLoop.Resource {
       completeAutoCommit();
       lastCommit = CompletableFuture.completedFuture(Map.of());
       revokedRanges.forEach(processedOffsets::remove);
-
+      for (TopicRange range : revokedRanges) {
+        revokedPositions.merge(
+            range.withRecreationCount(0), ranges.getPositions().getOrDefault(range, 0L), Math::max);
+      }
       ranges.removeRanges(revokedRanges);
     }
     ranges.addRanges(subtractRanges(next, appliedAssignment));
-    next.topicIdsByRange()
-        .forEach((range, topicId) -> firstTopicIdsByName.putIfAbsent(range.topic(), topicId));
     appliedAssignment = next;
     loop.execute(() -> getSession().confirmAssignment(next));
   }

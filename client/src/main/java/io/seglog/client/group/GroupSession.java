@@ -7,7 +7,6 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupCommitRequest;
@@ -22,6 +21,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,6 +61,8 @@ public final class GroupSession {
     static final Assignment NONE = new Assignment("", 0, Map.of());
   }
 
+  private record AssignedTopic(TopicKey topicId, int recreationCount) {}
+
   private final ClientContext context;
   private final EventLoop eventLoop;
   private final GroupConsumerConfig config;
@@ -68,6 +70,7 @@ public final class GroupSession {
   private final Consumer<Result<Assignment>> listener;
   private final ConcurrencyLimiter commitQueue;
   private final Set<Map.Entry<TopicRange, TopicKey>> ownedRanges = new LinkedHashSet<>();
+  private final Map<String, AssignedTopic> lastTopicsByName = new HashMap<>();
   private final List<Runnable> tasksAfterHeartbeat = new ArrayList<>();
   private Assignment assignment = Assignment.NONE;
   private Cancellable heartbeatTimer = Cancellable.NONE;
@@ -117,12 +120,10 @@ public final class GroupSession {
       long timeoutNanos,
       Consumer<Result<GroupOffsetsResponse>> callback) {
     GroupCommitRequest.Builder request = GroupOffsetMessages.createCommit(config.group(), offsets);
+    var topicIdsByName = new HashMap<String, TopicKey>();
+    owner.topicIdsByRange().forEach((range, topicId) -> topicIdsByName.put(range.topic(), topicId));
     for (TopicOffsets.Builder topic : request.getTopicsBuilderList()) {
-      topic.setTopicId(
-          requireNonNull(
-              owner
-                  .topicIdsByRange()
-                  .get(new TopicRange(topic.getTopic(), topic.getOffsets(0).getRangeIndex()))));
+      topic.setTopicId(requireNonNull(topicIdsByName.get(topic.getTopic())));
     }
     enqueueCommit(owner, request, timeoutNanos, callback);
   }
@@ -274,18 +275,28 @@ public final class GroupSession {
             : 0);
     var ranges = new LinkedHashMap<TopicRange, TopicKey>();
     for (TopicAssignment topic : response.getAssignmentList()) {
-      topic
-          .getRangeIndexesList()
-          .forEach(index ->
-              ranges.put(
-                  new TopicRange(topic.getTopic(), index, TopicId.fromKey(topic.getTopicId())),
-                  topic.getTopicId()));
+      int recreationCount = countRecreations(topic);
+      for (int index : topic.getRangeIndexesList()) {
+        ranges.put(new TopicRange(topic.getTopic(), index, recreationCount), topic.getTopicId());
+      }
     }
     if (!ranges.equals(assignment.topicIdsByRange())) {
       ownedRanges.addAll(ranges.entrySet());
       assignment = new Assignment(assignment.memberId(), assignment.version() + 1, ranges);
       listener.accept(Result.ofValue(assignment));
     }
+  }
+
+  private int countRecreations(TopicAssignment topic) {
+    return lastTopicsByName
+        .merge(
+            topic.getTopic(),
+            new AssignedTopic(topic.getTopicId(), 0),
+            (last, next) ->
+                last.topicId().equals(next.topicId())
+                    ? last
+                    : new AssignedTopic(next.topicId(), last.recreationCount() + 1))
+        .recreationCount();
   }
 
   private void handleRefusal(Failure failure) {

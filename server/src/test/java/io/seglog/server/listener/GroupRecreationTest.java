@@ -64,6 +64,29 @@ class GroupRecreationTest extends ClientFixture {
   }
 
   @Test
+  void keepsRangesOfDeletedTopicAndSuccessorApart() {
+    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 1, /* newCount= */ 1)) {
+      assertThat(polledRecords)
+          .map(ConsumerRecord::range)
+          .containsExactly(range, range.withRecreationCount(1));
+      assertThat(consumer.getAssignment()).containsExactly(polledRecords.getLast().range());
+    }
+  }
+
+  @Test
+  void acceptsConstructedRangeForOffsetThatOnlySuccessorHasReturned() {
+    try (GroupConsumer consumer = readAcrossRecreation(/* oldCount= */ 2, /* newCount= */ 10)) {
+      assertThatThrownBy(() -> consumer.commit(Map.of(range, 11L)))
+          .isInstanceOf(SeglogException.class);
+
+      consumer.commit(Map.of(range, 3L));
+    }
+
+    assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join())
+        .isEqualTo(Map.of(range, 3L));
+  }
+
+  @Test
   void pollsTopicThatWasRecreatedWithFewerRangesBeforeTheirStart() {
     client.getAdmin().alterTopic(topic, 4, Map.of(), Set.of()).join();
     try (GroupConsumer consumer = createManualConsumer()) {
@@ -111,7 +134,8 @@ class GroupRecreationTest extends ClientFixture {
 
       consumer.commit(offsets);
 
-      assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join()).isEqualTo(offsets);
+      assertThat(client.getGroupAdmin().fetchOffsets(topic, topic).join())
+          .isEqualTo(Map.of(range, 1L, new TopicRange(topic, 1), 1L));
     }
   }
 
