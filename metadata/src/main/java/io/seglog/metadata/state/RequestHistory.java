@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * shard's time, so that no client and no single clock can raise the horizon above other requests.
  */
 public final class RequestHistory {
-  /** The heap of an entry in each of the three histories of a shard. */
-  public static final int BYTES_PER_ENTRY_LIMIT = 3 * TimeOrderedTable.estimateRowBytes(1);
+  /** The heap of an entry in each of the three histories of a shard, and of a deleted name. */
+  public static final int BYTES_PER_ENTRY_LIMIT = 3 * TimeOrderedTable.estimateRowBytes(1) + DeletedNames.ENTRY_SIZE_BYTES;
 
   static final ErrorCode SUCCESS = ErrorCode.ERROR_CODE_UNSPECIFIED;
 

@@ -377,7 +377,7 @@ public final class ShardState {
                 .getRange(request.getRange().getIndex())
                 .listPage(request, getPageSize(request.getLimit()))
                 .setTopicName(topic.getName())
-                .setTopicFirstEpoch(topic.getFirstEpoch())
+                .setTopicFirstEpoch(topic.getPredecessorEndEpoch())
                 .build());
   }
 

@@ -44,6 +44,7 @@ public final class Topic {
   private final String name;
   private final TopicId id;
   private final long issuedAtMillis;
+  private final boolean hasNewName;
   private final RangeList ranges;
   private long version;
   private List<ConfigEntry> configOverrides;
@@ -62,6 +63,7 @@ public final class Topic {
     name = record.getName();
     id = TopicId.fromKey(record.getTopicId());
     issuedAtMillis = record.getIssuedAtMillis();
+    hasNewName = record.getHasNewName();
     version = record.getVersion();
     cleanupSuspended = record.getCleanupSuspended();
     configOverrides = List.copyOf(record.getConfigOverridesList());
@@ -79,6 +81,7 @@ public final class Topic {
     name = source.name;
     id = source.id;
     issuedAtMillis = source.issuedAtMillis;
+    hasNewName = source.hasNewName;
     version = source.version;
     cleanupSuspended = source.cleanupSuspended;
     configOverrides = source.configOverrides;
@@ -103,6 +106,18 @@ public final class Topic {
 
   public int getFirstEpoch() {
     return ranges.getFirstEpoch();
+  }
+
+  /** Returns the epoch below which a position belongs to a deleted topic of this name. */
+  int getPredecessorEndEpoch() {
+    return hasNewName ? 0 : getFirstEpoch();
+  }
+
+  /** Returns whether this topic, or a deleted one of its name, may have had records. */
+  boolean mayHaveHadRecords() {
+    return !hasNewName
+        || IntStream.range(0, getRangeCount())
+            .anyMatch(index -> getRange(index).getEpoch() > getFirstEpoch());
   }
 
   public int getRangeCount() {
@@ -319,6 +334,7 @@ public final class Topic {
             .setTopicId(id.toKey())
             .setIssuedAtMillis(issuedAtMillis)
             .setFirstEpoch(ranges.getFirstEpoch())
+            .setHasNewName(hasNewName)
             .setVersion(version)
             .addAllConfigOverrides(configOverrides)
             .addAllInheritedKeys(inheritedKeys)

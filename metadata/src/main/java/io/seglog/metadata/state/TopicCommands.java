@@ -22,6 +22,8 @@ import java.util.function.Supplier;
 
 /** Creates, alters and deletes topics. Each request takes effect at most once. */
 final class TopicCommands {
+  private static final int DELETED_NAMES_COMMAND_VERSION = 5;
+
   private final TopicTable topics;
   private final OffsetTable offsets;
 
@@ -30,6 +32,7 @@ final class TopicCommands {
 
   private final RequestHistory alters;
   private final RequestHistory deletes;
+  private final DeletedNames deletedNames;
 
   TopicCommands(TopicTable topics, OffsetTable offsets, ShardRecord record) {
     this.topics = topics;
@@ -37,6 +40,7 @@ final class TopicCommands {
     creates = new RequestHistory(record.getCreates());
     alters = new RequestHistory(record.getAlters());
     deletes = new RequestHistory(record.getDeletes());
+    deletedNames = new DeletedNames(record.getDeletedNamesList());
   }
 
   /** Returns a task that adds the current histories to {@code record}. */
@@ -44,15 +48,18 @@ final class TopicCommands {
     Supplier<HistoryRecord> createRecord = creates.captureRecord();
     Supplier<HistoryRecord> alterRecord = alters.captureRecord();
     Supplier<HistoryRecord> deleteRecord = deletes.captureRecord();
+    Supplier<List<Long>> nameKeys = deletedNames.captureKeys();
     return () ->
         record
             .setCreates(createRecord.get())
             .setAlters(alterRecord.get())
-            .setDeletes(deleteRecord.get());
+            .setDeletes(deleteRecord.get())
+            .clearDeletedNames()
+            .addAllDeletedNames(nameKeys.get());
   }
 
   long getHistoryBytes() {
-    return creates.getSizeBytes() + alters.getSizeBytes() + deletes.getSizeBytes();
+    return creates.getSizeBytes() + alters.getSizeBytes() + deletes.getSizeBytes() + deletedNames.getSizeBytes();
   }
 
   boolean isCreateDecided(CreateTopic create) {
@@ -88,7 +95,10 @@ final class TopicCommands {
       creates.recordOutcome(key, create.getIssuedAtMillis(), refusal, context);
       return repeatCreateOutcome(create, refusal, context);
     }
-    Topic topic = topics.createTopic(create);
+    boolean hasNewName =
+        context.version() >= DELETED_NAMES_COMMAND_VERSION
+            && !deletedNames.removeName(create.getName());
+    Topic topic = topics.createTopic(create, hasNewName);
     changeTopic(topic, create.getRangeCount(), command.getConfigChangesList(), command, context);
     return createReply(topic);
   }
@@ -138,6 +148,9 @@ final class TopicCommands {
     deletes.recordOutcome(deleteKey, timeMillis, RequestHistory.SUCCESS, context);
     creates.recordOutcome(
         computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, context);
+    if (context.version() >= DELETED_NAMES_COMMAND_VERSION && topic.mayHaveHadRecords()) {
+      deletedNames.addName(topic.getName(), context.maxHistoryEntryCount());
+    }
     topics.removeTopic(topic);
     offsets.removeTopic(topic, context);
     for (int index = 0; index < topic.getRangeCount(); index++) {

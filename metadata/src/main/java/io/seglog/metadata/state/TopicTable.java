@@ -165,11 +165,12 @@ public final class TopicTable {
   }
 
   /** Adds a topic with no ranges, whose epochs exceed those of every earlier topic of its name. */
-  Topic createTopic(CreateTopic create) {
+  Topic createTopic(CreateTopic create, boolean hasNewName) {
     return addTopic(
         TopicRecord.newBuilder()
             .setName(create.getName())
             .setTopicId(create.getTopicId())
+            .setHasNewName(hasNewName)
             .setIssuedAtMillis(create.getIssuedAtMillis())
             .setFirstEpoch(epochFloors[getFloorIndex(TopicId.fromKey(create.getTopicId()))]));
   }

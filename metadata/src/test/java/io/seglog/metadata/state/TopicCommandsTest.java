@@ -12,6 +12,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;
+import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
@@ -36,6 +37,45 @@ class TopicCommandsTest {
 
     assertThat(topic.getRoutesList()).extracting(Route::getLeaderId).containsExactly(1, 2, 3, 1);
     assertThat(shard.executeOperation(create).getValue().getTopic()).isEqualTo(topic);
+  }
+
+  /** With 1,025 names, at least one shares its epoch floor with an earlier one. */
+  @Test
+  void reportsNoDeletedEpochsForNewName() {
+    for (int index = 0; index <= 1024; index++) {
+      TopicId id = shard.createTopic("t" + index, 1);
+
+      assertThat(readPredecessorEndEpoch(id)).isZero();
+      shard.rollRange(id.getRangeId(0), null, TestShard.REPLICAS);
+      shard.removeTopic(id);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0, 3", "5, 7, 3", "5, 8, 0", "4, 8, 3"})
+  void remembersLatestDeletedNames(int commandVersion, int laterCount, int expectedEpoch) {
+    shard.commandVersion = commandVersion;
+    shard.maxHistoryEntryCount = 8;
+    shard.removeTopic(shard.createRange(0).getTopicId());
+    // A successor without records passes the name on, and a new name without records is not kept.
+    shard.removeTopic(shard.createTopic("t", 1));
+    for (int index = 0; index < laterCount; index++) {
+      shard.timeMillis++;
+      shard.removeTopic(shard.createTopic("empty" + index, 1));
+      TopicId id = shard.createTopic("other" + index, 1);
+      shard.rollRange(id.getRangeId(0), null, TestShard.REPLICAS);
+      shard.removeTopic(id);
+      shard.restoreFromSnapshot();
+    }
+
+    TopicId id = shard.createTopic("t", 1);
+    shard.restoreFromSnapshot();
+
+    assertThat(readPredecessorEndEpoch(id)).isEqualTo(expectedEpoch);
+  }
+
+  private int readPredecessorEndEpoch(TopicId id) {
+    return shard.listSegments(id.getRangeId(0), ListSegments.newBuilder()).getTopicFirstEpoch();
   }
 
   @Test
