@@ -56,8 +56,7 @@ with the confirmation, and 8 of 120 without it. The test thus depends on its see
 
 - A change that the shard has admitted can commit after its timeout. It precedes every later change.
 - A change of settings, a broker command or a group change has no deadline after its confirmation. A version or a ticket keeps it from undoing a later one.
-- A client before 0.4 reports no timeout. One below 300 ms is not covered, and a change that no other follows can start up to 3.25 s after its arrival.
-- If other clients alter one topic more often than a distant client's round trip, its own change of that topic is overtaken at every attempt. This is by reading.
+- A client before 0.4 reports no timeout. The last section has what follows from that.
 
 ## Kafka changes
 
@@ -84,9 +83,53 @@ a broker's pause of at most 1.5 s, or a system other than Linux. For those cases
 |---|---|
 | With the id | `record.range().equals(new TopicRange(topic, 0))` becomes false, which breaks programs without any recreation. |
 | Without the id | A `HashMap` keeps its first key. A late worker's offset would be stored under the new topic's id, and records would be skipped as before. |
-| With the id if both ranges have one (chosen) | It is not transitive across two topics of one name and a range without an id. |
+| With the id if both ranges have one (chosen first, replaced below) | It is not transitive across two topics of one name and a range without an id. |
 
 ## A seek with leader epoch 0
 
 A Java consumer's seek with epoch 0 restarted at the first record whenever the topic's first epoch was higher. A range's first segment has epoch 1 or more, so epoch 0 is no position in a deleted topic, and now has no end.
-A positive epoch that was copied from another cluster can still lie below the floor that names share by hash. Telling that apart needs memory for every deleted name.
+A positive epoch that was copied from another cluster can still lie below the floor that names share by hash. The last section has its fix.
+
+## Independent check
+
+A model that wrote none of the above read the diff, and ran the simulator and real brokers.
+
+| Find | Evidence | Fix |
+|---|---|---|
+| A timed-out change of a client before 0.4 undid a later one after an election. Its call counted as waiting for 250 ms after the arrival, but the last attempt of any call can have only 50 ms left. | `keepsOrderOfChangesThatWaitForElection`, without the comparison below | The leader refuses a request that arrived before its election. |
+| The same assumption let such a change follow a later one after a pause. | By reading; `keepsChangeThatFollowsShortLastAttempt` | The 250 ms are now a lease that the leader checks on its own clock. After it, only the arrival counts. |
+| Eight clients that altered one topic starved a ninth, at a one-way delay of 150 ms, or 50 ms for a client before 0.4. | `appliesChangeOfTopicThatOthersAlterContinuously` | No order is checked during the lease. A refused write of a current client gets a lease until 600 ms before its timeout. |
+| A positive foreign epoch in a new name restarted the consumer. | `reportsNoDeletedEpochsForNewName` | `DeletedNames` |
+| `TopicRange.equals` was not transitive. | `keepsRangesOfDeletedTopicAndSuccessorApart` | `recreationCount` |
+
+Open: within its lease, the change of a client before 0.4 can still follow a later one. Without the lease, every concurrent change would refuse it.
+
+### Deleted names
+
+| Option | Result |
+|---|---|
+| Start epochs above any that Kafka reaches | Rejected on paper: two Seglog clusters would still collide, and existing topics have low epochs. |
+| A Bloom filter, or exact names that fall back to the floor | Rejected on paper: churn saturates both, and the wrong answer returns. |
+| The latest deleted names that had records, read once at a creation | Chosen. A new name is always right. A name that is recreated after its eviction counts as new, so an old position skips records, as one without an epoch does. |
+
+### Equality of ranges
+
+| Option | Result |
+|---|---|
+| The equality of 0.3, with the id as hidden evidence | Rejected: a map keeps its first key, so a late offset can get the new id. |
+| The equality of 0.3, refusing every offset that the deleted topic had | Rejected: a plain loop of poll and commit would fail until it has passed the deleted topic's end. |
+| A count of the recreations that the consumer has seen, in the record's own equality | Chosen. Nothing changes without a recreation. After one, `record.range()` differs from a constructed range, which is accepted only for an offset that the deleted topic did not return. |
+
+### Bursts of alters
+
+Three brokers on four cores of a loaded host, and three clients that alter one topic at once. Each cell lists the failed calls of a burst of 20,000. No burst of 2,000 had a failure.
+
+| Brokers | Client of 0.3 | Current client |
+|---|---|---|
+| 0.3, 1 GiB, 16 shards | 0, 0 (2 s) | |
+| 1 GiB, 16 shards, short lease only | 3,781, 2,914 | 665, 1,164, 3,342 |
+| The same, with the long lease | 6,250 | 363 |
+| 2 GiB, 2 shards, with the long lease | 0 (4.4 s) | 0, 0 (3 s) |
+
+The first guess was that refusals alone sustain the backlog. The last row points to the request history instead: a refused request that falls below its horizon is never admitted,
+and the history is smaller than in 0.3. That cause is inferred, not traced.

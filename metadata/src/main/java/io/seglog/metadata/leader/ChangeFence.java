@@ -65,6 +65,8 @@ final class ChangeFence {
   /** For each topic name, the latest time at which the caller of an admitted change waited. */
   private final ChangeLog awaitedChanges = createLog();
 
+  private long leadershipStartNanos;
+
   ChangeFence(ShardContext context) {
     capacity = context.capacity();
     clock = context.rpc().getEnvironment().clock();
@@ -81,7 +83,7 @@ final class ChangeFence {
   /** Only earlier leaders have seen the requests that changed nothing. */
   void startLeading() {
     requests.raiseHorizon(getNowNanos());
-    awaitedChanges.raiseHorizon(getNowNanos());
+    leadershipStartNanos = getNowNanos();
   }
 
   /** Also records the request, because one that then changes nothing can still have a copy. */
@@ -170,7 +172,9 @@ final class ChangeFence {
     ChangeConfirmation confirmation = operation.getConfirmation();
     return !isLocalReading(confirmation.getClockId())
         || getNowNanos() >= confirmation.getDeadlineNanos()
+        || confirmation.getAwaitedNanos() < leadershipStartNanos
         || (!operation.hasTrimRange()
+            && getNowNanos() >= confirmation.getLeaseEndNanos()
             && awaitedChanges.getLatestUseNanos(Operations.getNameHash(operation))
                 > confirmation.getAwaitedNanos());
   }

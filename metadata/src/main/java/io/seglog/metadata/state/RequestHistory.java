@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RequestHistory {
   /** The heap of an entry in each of the three histories of a shard, and of a deleted name. */
-  public static final int BYTES_PER_ENTRY_LIMIT = 3 * TimeOrderedTable.estimateRowBytes(1) + DeletedNames.ENTRY_SIZE_BYTES;
+  public static final int BYTES_PER_ENTRY_LIMIT =
+      3 * TimeOrderedTable.estimateRowBytes(1) + DeletedNames.ENTRY_SIZE_BYTES;
 
   static final ErrorCode SUCCESS = ErrorCode.ERROR_CODE_UNSPECIFIED;
 

@@ -59,7 +59,10 @@ final class TopicCommands {
   }
 
   long getHistoryBytes() {
-    return creates.getSizeBytes() + alters.getSizeBytes() + deletes.getSizeBytes() + deletedNames.getSizeBytes();
+    return creates.getSizeBytes()
+        + alters.getSizeBytes()
+        + deletes.getSizeBytes()
+        + deletedNames.getSizeBytes();
   }
 
   boolean isCreateDecided(CreateTopic create) {

@@ -31,9 +31,13 @@ public final class SenderCheck {
    * What a confirmation shows, on the local monotonic clock.
    *
    * @param awaitedNanos the call had not returned at this time
-   * @param remainingNanos the call does not time out within this long after {@code awaitedNanos}
+   * @param leaseEndNanos the call counts as waiting before this time. Without that lease, frequent
+   *     changes would always overtake those of a distant client.
+   * @param maxLeaseEndNanos the call returns before this time only if its client closes or crashes
+   * @param deadlineNanos the call does not time out before this time
    */
-  public record Confirmation(long awaitedNanos, long remainingNanos) {}
+  public record Confirmation(
+      long awaitedNanos, long leaseEndNanos, long maxLeaseEndNanos, long deadlineNanos) {}
 
   private record Check(RpcCall<?, ?> call, Consumer<Result<Confirmation>> callback) {}
 
@@ -43,8 +47,11 @@ public final class SenderCheck {
   /** Below the 10 s after which a client abandons an attempt. */
   private static final long MAX_CALL_AGE_NANOS = TimeUnit.SECONDS.toNanos(8);
 
-  /** A client that does not report its timeout is assumed to wait at least this long. */
+  /** Unless it reports a shorter timeout, a client waits this long after its last evidence. */
   private static final long MIN_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** After a failed attempt, a client gives up if its backoff would outlast the timeout. */
+  private static final long MAX_EARLY_RETURN_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   /** A client pings after 200 ms of silence, so a ping this close behind a request shows a wait. */
   private static final long BACKLOG_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -168,8 +175,15 @@ public final class SenderCheck {
     if (answer.isSuccess() && index < answer.getValue().getRemainingNanosCount()) {
       long remainingNanos =
           Math.min(answer.getValue().getRemainingNanos(index), MAX_CALL_AGE_NANOS);
+      long leaseNanos = Math.min(remainingNanos, nowNanos - sendNanos + MIN_CALL_NANOS);
+      long maxLeaseNanos = Math.max(leaseNanos, remainingNanos - MAX_EARLY_RETURN_NANOS);
       return remainingNanos > nowNanos - sendNanos
-          ? Result.ofValue(new Confirmation(sendNanos, remainingNanos))
+          ? Result.ofValue(
+              new Confirmation(
+                  sendNanos,
+                  sendNanos + leaseNanos,
+                  sendNanos + maxLeaseNanos,
+                  sendNanos + remainingNanos))
           : Result.ofFailure(UNCONFIRMED);
     }
     // On a slow network, the first request and a ping both wait for the connection's handshakes.
@@ -178,9 +192,11 @@ public final class SenderCheck {
         || nowNanos - callArrival.startNanos >= MAX_CALL_AGE_NANOS) {
       return Result.ofFailure(UNCONFIRMED);
     }
-    long awaitedNanos =
-        callArrival.startNanos + Math.min(sendNanos - callArrival.startNanos, MIN_CALL_NANOS);
-    return Result.ofValue(new Confirmation(awaitedNanos, MAX_CALL_AGE_NANOS));
+    long startNanos = callArrival.startNanos;
+    long leaseEndNanos = startNanos + MIN_CALL_NANOS;
+    return Result.ofValue(
+        new Confirmation(
+            startNanos, leaseEndNanos, leaseEndNanos, startNanos + MAX_CALL_AGE_NANOS));
   }
 
   private long getNanoTime() {

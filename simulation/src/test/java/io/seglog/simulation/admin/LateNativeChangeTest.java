@@ -10,19 +10,24 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.guarantees.ClusterFixture;
 import java.time.Duration;
@@ -50,6 +55,7 @@ class LateNativeChangeTest {
 
   private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
   private int clientCount;
+  private SimulatedMachine lastClientMachine;
 
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
@@ -174,6 +180,128 @@ class LateNativeChangeTest {
     fixture.<Empty>requireSuccess(callback -> admin.deleteTopic("new", callback));
   }
 
+  /** Each of the other clients starts its next alter when the last one has returned. */
+  @ParameterizedTest
+  @CsvSource({"false, 150, 0", "false, 0, 150", "true, 50, 0"})
+  void appliesChangeOfTopicThatOthersAlterContinuously(
+      boolean isEarlierClient, int clientDelayMillis, int brokerDelayMillis) {
+    fixture.simulator.getNetwork().setLatency(LATENCY, LATENCY);
+    SimulatedBroker broker = findShardFollower();
+    var admin = new AdminCore(connectClient(broker, isEarlierClient, Duration.ofSeconds(5)));
+    lastClientMachine.setNetworkDelay(Duration.ofMillis(clientDelayMillis));
+    broker.getMachine().setNetworkDelay(Duration.ofMillis(brokerDelayMillis));
+    for (int index = 0; index < 8; index++) {
+      alterContinuously(
+          new AdminCore(connectClient(findShardLeader(), false, Duration.ofSeconds(5))));
+      fixture.simulator.runFor(LATENCY);
+    }
+
+    fixture.<TopicInfo>requireSuccess(callback -> setRetention(admin, 3_600_000, callback));
+  }
+
+  /**
+   * The election ends at a different step for each topic. The short timeout is what remains for the
+   * last attempt of any call.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOrderOfChangesThatWaitForElection(boolean isEarlierClient) {
+    SimulatedBroker leader = findShardLeader();
+    List<SimulatedBroker> followers =
+        fixture.cluster.getBrokers().stream().filter(broker -> !broker.equals(leader)).toList();
+    List<TopicInfo> topics =
+        IntStream.range(0, 150).mapToObj(index -> fixture.createTopic("topic" + index)).toList();
+    List<ClientContext> clients =
+        followers.stream()
+            .map(broker -> connectClient(broker, isEarlierClient, Duration.ofMillis(80)))
+            .toList();
+    List<ClientContext> otherClients =
+        followers.reversed().stream()
+            .map(broker -> connectClient(broker, false, Duration.ofSeconds(20)))
+            .toList();
+    var results = new ArrayList<Result<?>>();
+
+    ClusterFixture.setPaused(List.of(leader), true);
+    for (int index = 0; index < topics.size(); index++) {
+      TopicInfo topic = topics.get(index);
+      ClientContext otherClient = otherClients.get(index % 2);
+      submitAlter(
+          clients.get(index % 2),
+          topic,
+          1000,
+          _ -> submitAlter(otherClient, topic, -1, results::add));
+      fixture.simulator.runFor(Duration.ofMillis(20));
+    }
+    fixture.runSeconds(5);
+
+    assertThat(results).hasSameSizeAs(topics).allMatch(Result::isSuccess);
+    topics.forEach(this::assertRetentionUnlimited);
+  }
+
+  /** The later change follows the request's arrival by less than an earlier client's lease. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsChangeThatFollowsShortLastAttempt(boolean isEarlierClient) {
+    fixture.simulator.getNetwork().setLatency(LATENCY, LATENCY);
+    TopicInfo topic = fixture.createTopic("new");
+    SimulatedBroker broker = findShardFollower();
+    ClientContext client = connectClient(broker, isEarlierClient, Duration.ofMillis(80));
+    ClientContext otherClient = connectClient(findShardLeader(), false, Duration.ofSeconds(10));
+    fixture.<TopicInfo>requireSuccess(
+        callback -> new AdminCore(client).lookupTopic("new", callback));
+    fixture.runSeconds(1);
+    var results = new ArrayList<Result<?>>();
+
+    submitAlter(client, topic, 1000, _ -> submitAlter(otherClient, topic, -1, results::add));
+    fixture.simulator.runFor(LATENCY.multipliedBy(4).plus(LATENCY.dividedBy(2)));
+    ClusterFixture.setPaused(List.of(broker), true);
+    fixture.simulator.runFor(Duration.ofMillis(400));
+    ClusterFixture.setPaused(List.of(broker), false);
+    fixture.runSeconds(3);
+
+    assertThat(results).singleElement().matches(Result::isSuccess);
+    assertRetentionUnlimited(topic);
+  }
+
+  private void assertRetentionUnlimited(TopicInfo topic) {
+    TopicInfo current =
+        fixture.requireSuccess(callback -> fixture.admin.lookupTopic(topic.getName(), callback));
+    assertThat(current.getConfig().getRetentionMillis()).as(topic.getName()).isEqualTo(-1);
+  }
+
+  /** Needs no lookup, which would wait for the shard. */
+  private static void submitAlter(
+      ClientContext client,
+      TopicInfo topic,
+      long retentionMillis,
+      Consumer<Result<OperationResult>> callback) {
+    var alter =
+        AlterTopic.newBuilder()
+            .setTopicId(topic.getTopicId())
+            .setRequestId(retentionMillis)
+            .setIssuedAtMillis(client.getEnvironment().clock().getEpochMillis())
+            .addConfigChanges(
+                ConfigEntry.newBuilder()
+                    .setKey("retention.ms")
+                    .setValue(String.valueOf(retentionMillis)));
+    client
+        .getControlClient()
+        .executeOperation(
+            Operation.newBuilder().setAlterTopic(alter),
+            client.getConfig().timeout().toNanos(),
+            callback);
+  }
+
+  private static void alterContinuously(AdminCore admin) {
+    setRetention(
+        admin,
+        -1,
+        result -> {
+          assertThat(result.isSuccess()).isTrue();
+          alterContinuously(admin);
+        });
+  }
+
   private List<Object> readState() {
     var fetch = GroupFetchRequest.newBuilder().setGroup(GROUP).build();
     var state = new ArrayList<Object>();
@@ -250,7 +378,8 @@ class LateNativeChangeTest {
 
   private ClientContext connectClient(
       SimulatedBroker broker, boolean isEarlierClient, Duration timeout) {
-    Environment environment = fixture.simulator.createEnvironment("late" + ++clientCount);
+    lastClientMachine = fixture.simulator.addMachine("late" + ++clientCount);
+    Environment environment = lastClientMachine.startProcess().createEnvironment("main");
     Endpoint endpoint =
         Endpoint.ofControlLoop(broker.findInstance().orElseThrow().context().info());
     return new ClientContext(
