@@ -191,9 +191,7 @@ final class RecoveryAttempt {
             segmentId,
             result ->
                 done.accept(
-                    result.isSuccess()
-                        ? result.map(reply -> new Salvage.Source(reply.broker(), reply.endOffset()))
-                        : Salvage.createSourceFailure(brokerId, result.getFailure())));
+                    Salvage.createSource(member.identity(), result, Long.MAX_VALUE)));
   }
 
   private boolean isListed(BrokerIdentity broker) {

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.record.SparseBatchWriter;
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.PeerRequests;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
 import java.util.List;
@@ -65,6 +66,21 @@ final class Salvage {
         ErrorCode.REPLICA_UNAVAILABLE,
         "brokerId=%d may hold records of the segment, so it must answer or be declared lost: %s"
             .formatted(brokerId, Failures.formatFailure(cause)));
+  }
+
+  /** Fails unless the data directory of {@code replica} has answered the fence. */
+  static Result<Source> createSource(
+      BrokerIdentity replica, Result<PeerRequests.FenceReply> result, long maxEndOffset) {
+    if (result.isFailure()) {
+      return createSourceFailure(replica.getBrokerId(), result.getFailure());
+    }
+    PeerRequests.FenceReply reply = result.getValue();
+    return reply.broker().getStorageId() == replica.getStorageId()
+        ? Result.ofValue(new Source(reply.broker(), Math.min(reply.endOffset(), maxEndOffset)))
+        : Result.ofFailure(
+            ErrorCode.REPLICA_UNAVAILABLE,
+            "the previous data directory of brokerId=%d is not declared lost"
+                .formatted(replica.getBrokerId()));
   }
 
   /** Starts instead of {@link #copyNextChunk}, and yields a complete replica without the mark. */

@@ -12,7 +12,6 @@ import io.seglog.protocol.message.SalvagedContents;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.replication.peer.PeerContext;
-import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.storage.StoredSegment;
@@ -111,23 +110,8 @@ public final class SealedSegmentSalvager {
                 .fenceReplica(
                     replica.getBrokerId(),
                     segmentId,
-                    result -> done.accept(createSource(segment, replica, result))),
+                    result -> done.accept(Salvage.createSource(replica, result, segment.getEndOffset()))),
         callback);
-  }
-
-  private static Result<Salvage.Source> createSource(
-      SegmentInfo segment, BrokerIdentity replica, Result<PeerRequests.FenceReply> result) {
-    if (result.isFailure()) {
-      return Salvage.createSourceFailure(replica.getBrokerId(), result.getFailure());
-    }
-    PeerRequests.FenceReply reply = result.getValue();
-    return reply.broker().getStorageId() == replica.getStorageId()
-        ? Result.ofValue(
-            new Salvage.Source(replica, Math.min(reply.endOffset(), segment.getEndOffset())))
-        : Result.ofFailure(
-            ErrorCode.REPLICA_UNAVAILABLE,
-            "the previous data directory of brokerId=%d is not declared lost"
-                .formatted(replica.getBrokerId()));
   }
 
   private void copyBatches(

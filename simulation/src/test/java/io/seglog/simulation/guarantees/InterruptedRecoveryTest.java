@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A recovery copies an active segment to a spare broker, and its own broker is lost before the seal
@@ -74,6 +75,26 @@ class InterruptedRecoveryTest {
     spare.startIfStopped();
     fixture.runSeconds(60);
     assertThat(fixture.listSegments()).noneMatch(SegmentInfo::hasEndOffset);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+    requireAllRecords();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void waitsForUnmountedVolumeThatHoldsUnlistedCopy(int unmountedSeconds) {
+    SimulatedBroker spare = interruptRecovery();
+    Runnable mount = spare.unmountDisk();
+    spare.startIfStopped();
+    fixture.runSeconds(unmountedSeconds);
+
+    Result<Empty> result =
+        fixture.simulator.awaitResult(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+
+    assertThat(result).matches(Result::isFailure);
+    assertThat(result.getFailure().getMessage()).contains("brokerId=" + spare.getId());
+    mount.run();
+    spare.startIfStopped();
+    fixture.runSeconds(30);
     fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
     requireAllRecords();
   }
