@@ -277,6 +277,24 @@ class BrokerIdentityTest {
   }
 
   @Test
+  void stopsBrokerThatIsDeclaredLostWhileItRuns() {
+    assertThat(declareLost(original).isSuccess()).isTrue();
+    cluster.runSeconds(10);
+
+    assertThat(subject.refusal).hasMessageContaining("declared lost");
+    assertThat(cluster.listRunningNodes()).doesNotContain(subject);
+  }
+
+  @Test
+  void refusesRestartOfBrokerThatWasRemovedWhileStopped() {
+    subject.machine.killProcess();
+    observer.getService().removeMember(original, _ -> {});
+    cluster.runSeconds(5);
+
+    assertStartIsRefused(subject, "removed from the cluster");
+  }
+
+  @Test
   void rejectsDeclareLostOfLocalBroker() {
     assertThat(declareLost(observer.getIdentity()).hasErrorCode(ErrorCode.INVALID_REQUEST))
         .isTrue();
