@@ -4,8 +4,10 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 
 ## Possible loss or wrong answer
 
-- Seen once: `seal-unclean` dropped the last intact copy of a batch whose block returned ten I/O errors in a row and later recovered. By design, that counts as a bad sector.
-- Read: the unclean seal of an active segment does not check the storage id of an unlisted broker that answers. A stale copy of a group with members is not merged with a later one, and could hide its reads.
+- Reproduced and fixed: `seal-unclean` dropped a batch whose bad sector had recovered, and accepted an empty mount point for an unlisted broker. [Details and remaining limits](bugs/unclean-seal-drops-surviving-copy.md).
+- Read: after an upgrade from 0.1, a renumbered Kafka batch can be stored twice if 0.1 had stored five later batches ahead of its unanswered original. `EpochGuard` refuses it only if the
+  producer's state has no timestamp, and a recovery's scan may supply one.
+- Read: a stale copy of a group with members is not merged with a later one, and could hide its reads.
 - Read: a quota's measuring broker whose clock is ahead can ignore another one's estimates for as long as the skew. Each change of the measurement's sources drops one interval's growth.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did. Two more checks saw the same with librdkafka 2.0.2.

@@ -146,12 +146,34 @@ final class DataDamageTest {
   }
 
   @Test
-  void cleanerReportsDamageInsteadOfCopyingIt() {
+  void cleanerKeepsFileWithDamagedChunkUntilItsReplicaIsDeleted() {
     fixture.appendRounds(200, 2, 500);
+    String path = fixture.listFiles(".log").getFirst();
     damageFrame(2, FIRST_PAYLOAD_INDEX);
 
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+
+    assertThat(fixture.getSegment(0).isDamaged()).isTrue();
+    assertThat(fixture.listFiles(".log")).contains(path);
+    assertThat(fixture.listFiles(".index").size())
+        .isLessThanOrEqualTo(fixture.listFiles(".log").size() + fixture.listFiles(".pack").size());
+    long writtenBytes = fixture.getMetric("written_bytes");
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.getMetric("written_bytes")).isEqualTo(writtenBytes);
+    fixture.store.deleteSegment(fixture.getSegment(0));
+    fixture.simulator.runUntil(() -> !fixture.listFiles(".log").contains(path), TIMEOUT);
+    fixture.assertContents(1, 200);
+  }
+
+  @Test
+  void cleanerReportsDamageInsteadOfCopyingItIfSpaceIsLow() {
+    fixture.appendRounds(200, 2, 500);
+    String path = fixture.listFiles(".log").getFirst();
+    damageFrame(2, FIRST_PAYLOAD_INDEX);
+    fixture.disk.limitFreeBytes(StoreFixture.RESERVED_BYTES * 5 / 2);
+
     fixture.simulator.runUntil(
-        () -> fixture.getSegment(0).isDamaged() && fixture.getMetric("cleaner_passes") > 0,
+        () -> fixture.getSegment(0).isDamaged() && !fixture.listFiles(".log").contains(path),
         TIMEOUT);
 
     assertDamaged(0, 200);

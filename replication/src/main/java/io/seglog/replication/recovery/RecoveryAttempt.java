@@ -189,9 +189,7 @@ final class RecoveryAttempt {
         .fenceReplica(
             brokerId,
             segmentId,
-            result ->
-                done.accept(
-                    Salvage.createSource(member.identity(), result, Long.MAX_VALUE)));
+            result -> done.accept(Salvage.createSource(member.identity(), result, Long.MAX_VALUE)));
   }
 
   private boolean isListed(BrokerIdentity broker) {

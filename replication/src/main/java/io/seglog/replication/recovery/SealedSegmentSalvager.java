@@ -110,7 +110,8 @@ public final class SealedSegmentSalvager {
                 .fenceReplica(
                     replica.getBrokerId(),
                     segmentId,
-                    result -> done.accept(Salvage.createSource(replica, result, segment.getEndOffset()))),
+                    result ->
+                        done.accept(Salvage.createSource(replica, result, segment.getEndOffset()))),
         callback);
   }
 

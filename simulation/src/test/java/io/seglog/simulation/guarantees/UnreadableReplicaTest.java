@@ -15,12 +15,15 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.storage.StoredSegment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,6 +160,37 @@ class UnreadableReplicaTest {
 
     assertThat(readIds.values()).containsExactly(1L, 4L);
     fixture.awaitHealth();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5000, 3_600_000})
+  void keepsBatchWhoseBadSectorHasRecoveredBeforeUncleanSeal(int segmentMillis) throws IOException {
+    var fixture = new ClusterFixture(6, 1, settings -> settings);
+    Map<String, String> config = Map.of("segment.ms", String.valueOf(segmentMillis));
+    fixture.<TopicInfo>requireSuccess(
+        callback -> fixture.admin.createTopic(TOPIC, 1, config, callback));
+    fixture.appendRecords(1000);
+    fixture.runSeconds(10);
+    List<SimulatedBroker> replicas = fixture.listReplicas(fixture.listSegments().getFirst());
+    SimulatedDisk disk = replicas.getLast().getMachine().getDisk();
+    var positionsByPath = new TreeMap<String, Long>();
+    ClusterFixture.damageRecord(replicas.getLast(), 10, positionsByPath::put);
+    String path = positionsByPath.firstKey();
+    long position = positionsByPath.get(path) & -Disk.BLOCK_SIZE_BYTES;
+    ByteBuffer block = ByteBuffer.allocate(Disk.BLOCK_SIZE_BYTES);
+    try (DiskFile file = disk.openFile(path)) {
+      file.read(block, position);
+      disk.createBadSector(path, position);
+      fixture.loseBrokers(replicas.subList(0, 2));
+      fixture.startConsumer(TOPIC, ConsumerConfig.DEFAULT, readIds);
+      fixture.runSeconds(60);
+      assertThat(readIds).doesNotContainValue(10L);
+      file.write(block.flip(), position);
+    }
+
+    sealAndConsume(fixture);
+
+    assertThat(readIds).isEqualTo(fixture.getRecordIds(TOPIC));
   }
 
   @Test

@@ -43,6 +43,9 @@ public final class DataFile {
   /** Whether this process has built the index from the frames, omitting unreadable chunks. */
   public boolean hasRebuiltIndex;
 
+  /** The replicas of which the last pass over this file could not read every chunk. */
+  public List<Replica> damagedReplicas = List.of();
+
   /** Worker tasks in progress, which keep the file from being reclaimed. */
   public int readerCount;
 

@@ -71,7 +71,7 @@ public final class CleaningPolicy {
 
     boolean tryAddFile(DataFile file) {
       boolean accepted =
-          file.checkpointed && fitsWithinLimits(file) && (filter.test(file) || isMergeable(file));
+          isCleanable(file) && fitsWithinLimits(file) && (filter.test(file) || isMergeable(file));
       if (accepted) {
         addFile(file);
       }
@@ -151,6 +151,18 @@ public final class CleaningPolicy {
     return cache.isCached(file.firstCacheAddress);
   }
 
+  /** A chunk that is unreadable now may be the last copy, and its sector may recover. */
+  boolean retainsDamagedChunks() {
+    return !space.isGarbageUrgent();
+  }
+
+  private boolean isCleanable(DataFile file) {
+    return file.checkpointed
+        && (file.damagedReplicas.isEmpty()
+            || !retainsDamagedChunks()
+            || file.damagedReplicas.stream().allMatch(replica -> replica.deleted));
+  }
+
   /** With little space, a large incomplete pack file would change the store's health. */
   private int getSortedFileCount() {
     return space.isLow() ? 1 : limits.sortedFileCount();
@@ -210,7 +222,9 @@ public final class CleaningPolicy {
     List<DataFile> slice = cursor.getSlice();
     for (int index = slice.size() - 1; index > 0; index--) {
       DataFile file = slice.get(index);
-      if (!file.name.isLog() && file.sizeBytes <= limits.fileBytes() / SMALL_PACKS_PER_FILE) {
+      if (isCleanable(file)
+          && !file.name.isLog()
+          && file.sizeBytes <= limits.fileBytes() / SMALL_PACKS_PER_FILE) {
         List<DataFile> sources = selectNeighbors(index, new Selection(_ -> false));
         if (sources.size() > 1) {
           return sources;
@@ -242,7 +256,7 @@ public final class CleaningPolicy {
     double bestScore = Double.NEGATIVE_INFINITY;
     for (int index = 0; index < allFiles.size(); index++) {
       DataFile file = allFiles.get(index);
-      if (file.checkpointed && filter.test(file) && getScore.applyAsDouble(file) > bestScore) {
+      if (isCleanable(file) && filter.test(file) && getScore.applyAsDouble(file) > bestScore) {
         bestIndex = index;
         bestScore = getScore.applyAsDouble(file);
       }

@@ -1,0 +1,32 @@
+# An unclean seal drops records that a surviving disk held
+
+Two leads, both reproduced in the simulator by a model-run check.
+
+## An unlisted broker on an empty mount point
+
+**Trigger:** Only an interrupted recovery's copy holds two acknowledged records. Its broker restarts without its volume, and `seal-unclean` runs within a second.
+
+**Cause:** The seal of an active segment took the new directory's empty answer for the member's. After 30 s it already refused. The seal of a sealed segment compared the storage ids.
+
+**Fix:** Both use `Salvage.createSource`. Test: `InterruptedRecoveryTest.waitsForUnmountedVolumeThatHoldsUnlistedCopy`.
+
+**Limit:** After 400 s on the empty mount point, the seal succeeded. That is beyond `disk.replacement.delay`, after which the new directory may replace the old one.
+
+## A bad sector that recovers
+
+**Trigger:** Two replicas are lost, and one block of the third is unreadable for a minute. It is readable again before `seal-unclean` runs. Six records were missing, in an active and in a sealed segment.
+
+**Wrong guess:** I expected the test to pass, because no reader remembers a bad sector.
+
+**Cause:** Not the seal. The cleaner had sorted the log file in that minute, omitted the unreadable chunk, and deleted the file.
+
+| Option | Assessment |
+|---|---|
+| Retry the pass until the chunk is readable | Not built. A permanent bad sector would be read every 10 s, and block all other cleaning. |
+| Never clean such a file | Not built. It could keep a full disk full. |
+| **Discard the pass, and skip its files while that replica exists, unless garbage is urgent** | Costs one pass per damage and restart, and pins at most 32 files until the repair. |
+
+Tests: `UnreadableReplicaTest.keepsBatchWhoseBadSectorHasRecoveredBeforeUncleanSeal`, and `DataDamageTest.cleanerKeepsFileWithDamagedChunkUntilItsReplicaIsDeleted`.
+`cleanerReportsDamageInsteadOfCopyingIt` became `cleanerReportsDamageInsteadOfCopyingItIfSpaceIsLow`, with the same assertions, because only that case still omits a chunk.
+
+**Limits:** The chunk is still dropped if it is unreadable during the seal, during a pass that must free space, or while a lost index is rebuilt.
