@@ -1,5 +1,7 @@
 # Classic groups across a coordinator crash
 
+Release 0.4 replaced this with [members in shards](group-state-in-shards.md).
+
 ## Problem
 
 A Streams count was too high after its coordinator was killed. No commit was lost: the next coordinator answered `UNKNOWN_MEMBER_ID`, so the job dropped its tasks and repeated

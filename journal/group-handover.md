@@ -1,5 +1,7 @@
 # Groups across coordinator moves
 
+Release 0.4 replaced this with [members in shards](group-state-in-shards.md).
+
 ## Problem
 
 A coordinator move discarded the group. In a rolling restart of three brokers, librdkafka delivered 1,464 of 6,229 records twice, and aiokafka
