@@ -72,6 +72,9 @@ A delayed commit must not overwrite a later one, which the coordinator decides b
 The first version answered fetches and heartbeats of a stopping gateway with errors. KafkaJS then moves at once, but by a rebalance, which a graceful restart must not cause. It now closes the fetch connection instead.
 The cost: a KafkaJS member keeps heartbeating to the stopped broker, and reads nothing until that returns. 0.3 did the same with the broker of its join.
 
+`bin/check-group-moves` then showed 5 rebalances of sarama 1.22 in a rolling restart. A former coordinator now forwards its commits, so the member stayed there after its group had moved. That broker held no group,
+and exited at once, without the two commit intervals that sarama needs to move. A forwarded commit now starts the same wait.
+
 A gateway also makes its clients depend on links that direct clients never use. Relaying through a third broker would need its own path for appends, watches and group requests. Instead, a gateway
 that cannot reach a live broker says so in gossip, and sheds its clients as in a drain. If nobody reaches one broker, all others would do so in turn, hence the limit of two thirds.
 
@@ -125,6 +128,7 @@ Each part was disabled, and these failed:
 | The hiding of failures | 3 cases of `hidesChangeOfLeader`, and `readsActiveSegmentAtNewGatewayWhileShardIsDown` |
 | The avoidance of cut links | `sendsConsumerAwayFromGatewayThatCannotReachLeader` |
 | The order of commits after a move | 2 cases of `refusesCommitOfEarlierConnection` |
+| The wait of a stopping gateway | `keepsStoppingGatewayUpUntilMemberCanHaveMoved` |
 | The disconnect in a minority | `disconnectsGatewayClientOfMinorityThatAsksAgain` |
 
 Replaced tests:

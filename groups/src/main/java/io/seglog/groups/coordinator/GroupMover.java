@@ -72,6 +72,11 @@ public final class GroupMover {
     pollProgress(Integer.MAX_VALUE, 0, callback);
   }
 
+  /** Makes a stop wait until members that commit here now can have found another broker. */
+  public void extendRedirectDeadline() {
+    redirectDeadlineNanos = context.getNanoTime() + CLASSIC_REDIRECT_NANOS;
+  }
+
   GroupTable getTable() {
     return table;
   }
@@ -110,7 +115,7 @@ public final class GroupMover {
           if (result.isSuccess()) {
             movingGroups.remove(group);
             if (hasClassicMembers && group.isDiscarded()) {
-              redirectDeadlineNanos = context.getNanoTime() + CLASSIC_REDIRECT_NANOS;
+              extendRedirectDeadline();
             }
           } else {
             long delayNanos =

@@ -131,7 +131,13 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
     GroupForwarder forwarder =
         call.getConnection().getState(GroupForwarder.class, _ -> createForwarder(call));
     GroupForwarder.Origin origin = GroupForwarder.describeCall(call, getResponseTime(call).nanos);
+    boolean isMovedByCommit =
+        call.getRequest() instanceof OffsetCommitRequest
+            && !call.getConnection().getProfile().findsCoordinatorOnlyToJoin();
     return (request, callback) -> {
+      if (isMovedByCommit) {
+        context.broker().groups().getMover().extendRedirectDeadline();
+      }
       forwarder.forwardRequest(origin, request, callback);
       releaseHandlerMemory(call);
     };

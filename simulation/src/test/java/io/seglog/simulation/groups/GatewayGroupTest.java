@@ -111,6 +111,24 @@ class GatewayGroupTest {
     assertThat(member.commitOffset(TOPIC, 2)).isEqualTo(Errors.NONE);
   }
 
+  /**
+   * sarama 1.22 commits every second, and looks for a coordinator in the commit after a refusal.
+   */
+  @Test
+  void keepsStoppingGatewayUpUntilMemberCanHaveMoved() {
+    moveMember(gateway);
+    assertThat(member.commitOffset(TOPIC, 2)).isEqualTo(Errors.NONE);
+
+    cluster.stopGracefully(gateway);
+
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(member.commitOffset(TOPIC, 3)).isEqualTo(Errors.NOT_COORDINATOR);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    cluster.simulator.runFor(Duration.ofSeconds(3));
+    assertThat(gateway.findInstance()).isEmpty();
+  }
+
   @Test
   void letsKafkaJsMemberCommitBeforeItLeavesDecommissioningGateway() {
     cluster.setState(gateway, BrokerState.DECOMMISSIONING);
