@@ -97,12 +97,20 @@ A model that wrote none of the above read the diff, and ran the simulator and re
 | Find | Evidence | Fix |
 |---|---|---|
 | A timed-out change of a client before 0.4 undid a later one after an election. Its call counted as waiting for 250 ms after the arrival, but the last attempt of any call can have only 50 ms left. | `keepsOrderOfChangesThatWaitForElection`, without the comparison below | The leader refuses a request that arrived before its election. |
-| The same assumption let such a change follow a later one after a pause. | By reading; `keepsChangeThatFollowsShortLastAttempt` | The 250 ms are now a lease that the leader checks on its own clock. After it, only the arrival counts. |
-| Eight clients that altered one topic starved a ninth, at a one-way delay of 150 ms, or 50 ms for a client before 0.4. | `appliesChangeOfTopicThatOthersAlterContinuously` | No order is checked during the lease. A refused write of a current client gets a lease until 600 ms before its timeout. |
+| The same assumption let such a change follow a later one after a pause. | `keepsChangeThatFollowsShortLastAttempt` | The 250 ms are now a lease that the leader checks on its own clock. After it, only the arrival counts. |
+| Eight clients that altered one topic starved a ninth, at a one-way delay of 150 ms, or 50 ms for a client before 0.4. | `appliesChangeOfTopicThatOthersAlterContinuously` | No order is checked during the lease. |
 | A positive foreign epoch in a new name restarted the consumer. | `reportsNoDeletedEpochsForNewName` | `DeletedNames` |
 | `TopicRange.equals` was not transitive. | `keepsRangesOfDeletedTopicAndSuccessorApart` | `recreationCount` |
 
 Open: within its lease, the change of a client before 0.4 can still follow a later one. Without the lease, every concurrent change would refuse it.
+
+These held:
+
+- A Kafka deletion over TLS did not run after an outage of 9 s towards the broker, or in both directions. It ran after 20 s of idleness, and after an outage of 1.5 s.
+  One that was sent 5 s after an outage of 9 s closed its connection, as designed.
+- By reading, `shard recover` confirms its caller on arrival and after its survey, and the survivor confirms the broker.
+
+Relays between brokers, and backpressure from appends, were not run.
 
 ### Deleted names
 
@@ -133,3 +141,6 @@ Three brokers on four cores of a loaded host, and three clients that alter one t
 
 The first guess was that refusals alone sustain the backlog. The last row points to the request history instead: a refused request that falls below its horizon is never admitted,
 and the history is smaller than in 0.3. That cause is inferred, not traced.
+
+The long lease lasted until 600 ms before the call's timeout, for a write that had been refused once. Commit 05b62fb8 has it, and the next change of `SenderCheck` removes it:
+no test needed it, because a refused client moves to another broker, and it let the change of a closed client follow a later one for up to 3 s.
