@@ -39,7 +39,9 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   /** Stands for any library that sends no software name. */
   public static final String UNNAMED = "unnamed";
 
-  private static final Set<String> UNNAMED_LIBRARIES = Set.of("", UNNAMED, "kafkajs", "aiokafka");
+  public static final String AIOKAFKA = "aiokafka";
+
+  private static final Set<String> UNNAMED_LIBRARIES = Set.of("", UNNAMED, "kafkajs");
   private static final int FETCH_VERSION = 12;
 
   private final Simulator simulator;
@@ -58,8 +60,12 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
       SimulatedBroker broker,
       String softwareName) {
     this(cluster, environment, broker);
-    if (UNNAMED_LIBRARIES.contains(softwareName)) {
+    if (softwareName.equals(AIOKAFKA)) {
       callApi(new ApiVersionsRequestData(), 0);
+    } else if (UNNAMED_LIBRARIES.contains(softwareName)) {
+      // This gives the profile of a connection without a handshake, after a round trip.
+      nextCorrelationId++;
+      callApi(new ApiVersionsRequestData(), 2);
     } else {
       callApi(
           new ApiVersionsRequestData()

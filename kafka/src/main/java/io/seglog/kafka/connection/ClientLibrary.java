@@ -27,10 +27,10 @@ enum ClientLibrary {
   /** The connection on which a KafkaJS consumer has joined its group or commits. */
   KAFKAJS_MEMBER;
 
+  static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   static final int KAFKAJS_PRODUCE_VERSION = 7;
   static final int KAFKAJS_FIND_COORDINATOR_VERSION = 2;
 
-  private static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   private static final int KAFKAJS_MEMBERSHIP_VERSION = 3;
   private static final int KAFKAJS_OFFSET_FETCH_VERSION = 4;
   private static final int KAFKAJS_OFFSET_COMMIT_VERSION = 5;

@@ -20,23 +20,27 @@ import org.apache.kafka.common.requests.RequestHeader;
  */
 public final class ClientProfile {
   /** The profile of a connection without an ApiVersions request. */
-  public static final ClientProfile DEFAULT = new ClientProfile(UNNAMED);
+  public static final ClientProfile DEFAULT = new ClientProfile(UNNAMED, /* mayBeKafkaJs= */ true);
 
   /** The first Metadata version that can forbid the creation of topics. */
   public static final int FIRST_AUTO_CREATION_VERSION = 4;
 
   private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
 
-  private static final ClientProfile KAFKAJS_MEMBER_PROFILE = new ClientProfile(KAFKAJS_MEMBER);
+  private static final ClientProfile KAFKAJS_MEMBER_PROFILE = new ClientProfile(KAFKAJS_MEMBER, /* mayBeKafkaJs= */ true);
 
   private final ClientLibrary library;
 
-  private ClientProfile(ClientLibrary library) {
+  /** Whether the connection has sent no ApiVersions request, or one with the version of KafkaJS. */
+  private final boolean mayBeKafkaJs;
+
+  private ClientProfile(ClientLibrary library, boolean mayBeKafkaJs) {
+    this.mayBeKafkaJs = mayBeKafkaJs;
     this.library = library;
   }
 
   public static ClientProfile fromHandshake(RequestHeader header, ApiVersionsRequestData request) {
-    return new ClientProfile(ClientLibrary.identifyLibrary(header, request));
+    return new ClientProfile(ClientLibrary.identifyLibrary(header, request), header.apiVersion() == ClientLibrary.KAFKAJS_API_VERSIONS_VERSION);
   }
 
   /**
@@ -110,10 +114,10 @@ public final class ClientProfile {
 
   /**
    * KafkaJS gives the sequences of a failed request to other records, also if it was stored. Only
-   * its Produce version tells it from some of the other unnamed libraries.
+   * its request versions tell it from the other unnamed libraries, except kafka-python 2.2.
    */
   public boolean mayReuseSequences(ProduceRequest request) {
-    return usesGateway() && request.version() == ClientLibrary.KAFKAJS_PRODUCE_VERSION;
+    return mayBeKafkaJs && request.version() == ClientLibrary.KAFKAJS_PRODUCE_VERSION;
   }
 
   /** kafka-python discards a response that it reads together with the end of the stream. */

@@ -406,6 +406,18 @@ class KafkaJsSequenceReuseTest {
     assertAll(() -> assertThat(error).isEqualTo(Errors.NONE));
   }
 
+  /** aiokafka has the Produce version of KafkaJS, but another ApiVersions version. */
+  @Test
+  void acknowledgesAiokafkaRetryOfRemovedBatchAtNewLeader() {
+    timestampStep = 0;
+    requireOffset(0, createBatch(0, "a"));
+    assertThat(readValues()).containsExactly("a");
+    topic.trimReadRecords();
+    replaceLeader();
+    connection = topic.connectTo(topic.findLeader(), SimulatedKafkaClient.AIOKAFKA);
+    requireOffset(0, createBatch(0, "a"));
+  }
+
   private static ClusterFixture createFixture() {
     var fixture = new ClusterFixture(5, 1, settings -> settings);
     fixture.createTopic(ClusterFixture.TOPIC);
