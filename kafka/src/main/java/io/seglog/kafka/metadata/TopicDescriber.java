@@ -123,7 +123,11 @@ record TopicDescriber(
   static void assignGateway(MetadataResponseTopic topic, int gatewayId) {
     topic
         .partitions()
-        .forEach(partition -> partition.setLeaderId(gatewayId).setErrorCode(Errors.NONE.code()));
+        .forEach(partition -> assignGateway(partition, gatewayId));
+  }
+
+  static void assignGateway(MetadataResponsePartition partition, int gatewayId) {
+    partition.setLeaderId(gatewayId).setErrorCode(Errors.NONE.code());
   }
 
   private static MetadataResponsePartition removeLeader(MetadataResponsePartition partition) {
