@@ -27,7 +27,8 @@ public final class ClientProfile {
 
   private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
 
-  private static final ClientProfile KAFKAJS_MEMBER_PROFILE = new ClientProfile(KAFKAJS_MEMBER, /* mayBeKafkaJs= */ true);
+  private static final ClientProfile KAFKAJS_MEMBER_PROFILE =
+      new ClientProfile(KAFKAJS_MEMBER, /* mayBeKafkaJs= */ true);
 
   private final ClientLibrary library;
 
@@ -40,7 +41,9 @@ public final class ClientProfile {
   }
 
   public static ClientProfile fromHandshake(RequestHeader header, ApiVersionsRequestData request) {
-    return new ClientProfile(ClientLibrary.identifyLibrary(header, request), header.apiVersion() == ClientLibrary.KAFKAJS_API_VERSIONS_VERSION);
+    return new ClientProfile(
+        ClientLibrary.identifyLibrary(header, request),
+        header.apiVersion() == ClientLibrary.KAFKAJS_API_VERSIONS_VERSION);
   }
 
   /**

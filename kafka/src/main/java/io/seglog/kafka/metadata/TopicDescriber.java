@@ -121,9 +121,7 @@ record TopicDescriber(
 
   /** The replica lists stay, so the first replica still is the range's leader. */
   static void assignGateway(MetadataResponseTopic topic, int gatewayId) {
-    topic
-        .partitions()
-        .forEach(partition -> assignGateway(partition, gatewayId));
+    topic.partitions().forEach(partition -> assignGateway(partition, gatewayId));
   }
 
   static void assignGateway(MetadataResponsePartition partition, int gatewayId) {

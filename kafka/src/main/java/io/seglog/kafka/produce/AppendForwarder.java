@@ -41,6 +41,7 @@ public final class AppendForwarder {
   private long detachedBytes;
 
   private long nextLogNanos;
+  private long nextRoundId;
 
   AppendForwarder(AdapterContext context, LocalAppender localAppender, KnownRoutes routes) {
     this.routes = routes;
@@ -48,6 +49,7 @@ public final class AppendForwarder {
     sequenceAssigner = new SequenceAssigner(context.getEnvironment().random());
     this.context = context;
     nextLogNanos = context.getNanoTime();
+    nextRoundId = (long) context.getMembership().getLocalMember().getBrokerId() << Integer.SIZE;
   }
 
   /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */
@@ -84,6 +86,11 @@ public final class AppendForwarder {
 
   KnownRoutes getRoutes() {
     return routes;
+  }
+
+  /** See {@link RefusedRounds}. An id that repeats after a restart costs one more round. */
+  long createRoundId() {
+    return nextRoundId++;
   }
 
   SequenceAssigner getSequenceAssigner() {

@@ -1,5 +1,6 @@
 package io.seglog.kafka.produce;
 
+import io.seglog.kafka.produce.RefusedRounds.Round;
 import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
@@ -24,10 +25,17 @@ final class ForwardedBatch implements KafkaAppendListener {
 
   private final RpcCall<ForwardAppend, ForwardedAppend> call;
   private final ForwardOrderGuard.@Nullable Backlog backlog;
+  private final RefusedRounds refusedRounds;
+  private final @Nullable Round round;
   private final ForwardedAppend.Builder response = ForwardedAppend.newBuilder();
 
   private ForwardedBatch(
-      RpcCall<ForwardAppend, ForwardedAppend> call, ForwardOrderGuard.@Nullable Backlog backlog) {
+      RpcCall<ForwardAppend, ForwardedAppend> call,
+      ForwardOrderGuard.@Nullable Backlog backlog,
+      RefusedRounds refusedRounds,
+      @Nullable Round round) {
+    this.refusedRounds = refusedRounds;
+    this.round = round;
     this.call = call;
     this.backlog = backlog;
   }
@@ -71,6 +79,12 @@ final class ForwardedBatch implements KafkaAppendListener {
                 .getOrderGuard()
                 .recordForwardedBatch(rangeId, request.getWriterKey(), request.getMaxAgeNanos())
             : null;
+    Round round = request.hasRoundId() ? new Round(rangeId, request.getRoundId()) : null;
+    Failure refusal = round == null ? null : appender.getRefusedRounds().findRefusal(round);
+    if (refusal != null) {
+      call.sendFailure(refusal);
+      return;
+    }
     appender.appendBatch(
         rangeId,
         batch,
@@ -78,7 +92,7 @@ final class ForwardedBatch implements KafkaAppendListener {
             .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW)
             .withSegmentWait(!request.getSkipsSegmentWait()),
         readDuplicateCheck(request, batch),
-        new ForwardedBatch(call, backlog),
+        new ForwardedBatch(call, backlog, appender.getRefusedRounds(), round),
         /* tag= */ 0);
   }
 
@@ -113,6 +127,9 @@ final class ForwardedBatch implements KafkaAppendListener {
 
   @Override
   public void onAppendFailed(int tag, Failure failure) {
+    if (round != null) {
+      refusedRounds.recordFailure(round, failure);
+    }
     call.sendFailure(failure);
   }
 

@@ -16,12 +16,14 @@ public final class LocalAppender {
   private final EpochGuard epochGuard;
   private final SequenceReuseGuard reuseGuard;
   private final ForwardOrderGuard orderGuard;
+  private final RefusedRounds refusedRounds;
 
   public LocalAppender(RangeServices loop) {
     this.loop = loop;
     epochGuard = new EpochGuard(loop);
     reuseGuard = new SequenceReuseGuard(loop);
     orderGuard = new ForwardOrderGuard(loop.context().environment());
+    refusedRounds = new RefusedRounds(loop.context().environment());
   }
 
   /** Serves the batches that other brokers forward to this loop. */
@@ -33,6 +35,10 @@ public final class LocalAppender {
 
   ForwardOrderGuard getOrderGuard() {
     return orderGuard;
+  }
+
+  RefusedRounds getRefusedRounds() {
+    return refusedRounds;
   }
 
   /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */

@@ -47,6 +47,9 @@ final class RetryQueue {
   /** Longer than a planned move. A reported failure disconnects the producer. */
   private static final long DETACH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The Java producer's default {@code delivery.timeout.ms}. Such a batch delays no request. */
+  private static final long DETACHED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
+
   /** How long a KafkaJS batch waits for a missing predecessor: that client's first backoff. */
   private static final long GAP_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
@@ -76,6 +79,9 @@ final class RetryQueue {
   /** The slots of {@link SequenceAssigner} that incomplete batches occupy. */
   private final BitSet usedSlots = new BitSet(0);
 
+  /** Also marks the batches that are sent as they arrive, before the first round or after one. */
+  private long roundId;
+
   private long appendCount;
   private int inFlightCount;
   private long inFlightBytes;
@@ -96,6 +102,7 @@ final class RetryQueue {
     this.context = context;
     this.forwarder = forwarder;
     this.rangeId = rangeId;
+    roundId = forwarder.createRoundId();
     target =
         new ForwardTarget(context.getMembership().getLocalMember().info().getBrokerId(), route);
     nextListNanos = context.getNanoTime();
@@ -163,6 +170,7 @@ final class RetryQueue {
   private void startRound() {
     List.copyOf(waitingAppendsByIndex.values()).forEach(RetriedAppend::dropIfAbandoned);
     roundScheduled = false;
+    roundId = forwarder.createRoundId();
     target.startRound();
     // The extra count keeps inline results from ending the round early.
     inFlightCount++;
@@ -392,7 +400,7 @@ final class RetryQueue {
     void handleStall(Failure cause) {
       AppendGroup current = group;
       long elapsedNanos = context.getNanoTime() - startNanos;
-      boolean expired = elapsedNanos >= timeoutNanos;
+      boolean expired = elapsedNanos >= (current == null ? DETACHED_TIMEOUT_NANOS : timeoutNanos);
       if (!expired
           && current != null
           && !current.expectsResponse()
@@ -426,6 +434,9 @@ final class RetryQueue {
     private ForwardAppend createRequest() {
       ForwardAppend.Builder request =
           ForwardedBatch.createRequest(rangeId, createOptions(), duplicateCheck);
+      if (!isIdempotent) {
+        request.setRoundId(roundId);
+      }
       if (group != null && !group.expectsResponse()) {
         // The leader may reach the shard, and the producer would not send the batch again.
         request

@@ -16,6 +16,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.requests.MetadataResponse;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,6 +70,33 @@ class GatewayProduceTest {
     fixture.runSeconds(4);
 
     assertThat(topic.storedValues).containsExactly("first");
+  }
+
+  /** The outage outlasts the time for which a batch may hold up its connection. */
+  @Test
+  void storesBatchWithoutAcknowledgementsAfterRangeIsStoppedForOneMinute() {
+    List<SimulatedBroker> paused = stopRange();
+    sendBatch(createBatch("first"), KAFKAJS_VERSION, 0);
+    fixture.runSeconds(60);
+
+    ClusterFixture.setPaused(paused, false);
+    fixture.runSeconds(20);
+
+    assertThat(topic.storedValues).containsExactly("first");
+  }
+
+  /** kafka-python then keeps its records, and sends those without a key to other partitions. */
+  @Test
+  void namesNoLeaderOfRangeThatShardOutageHasStopped() {
+    stopRange();
+    fixture.runSeconds(10);
+    var request = MetadataRequest.Builder.forTopicNames(List.of(ClusterFixture.TOPIC), true);
+
+    var metadata = (MetadataResponseData) connection.callApi(request.build().data(), 1);
+
+    assertThat(metadata.topics().stream().flatMap(entry -> entry.partitions().stream()))
+        .extracting(MetadataResponseData.MetadataResponsePartition::leaderId)
+        .containsExactly(MetadataResponse.NO_LEADER_ID);
   }
 
   @Test
@@ -303,6 +332,19 @@ class GatewayProduceTest {
     ClusterFixture.setPaused(
         pausedIds.stream().map(id -> fixture.cluster.findBroker(id).orElseThrow()).toList(), true);
     fixture.runSeconds(3);
+  }
+
+  /** Pauses the range's leader and a majority of the voters, and returns them. */
+  private List<SimulatedBroker> stopRange() {
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    List<SimulatedBroker> paused =
+        Stream.concat(Stream.of(leader.getId()), voterIds.stream().limit(voterIds.size() / 2 + 1))
+            .distinct()
+            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
+            .toList();
+    ClusterFixture.setPaused(paused, true);
+    fixture.runSeconds(3);
+    return paused;
   }
 
   private static boolean hasReplica(Route route, int brokerId) {

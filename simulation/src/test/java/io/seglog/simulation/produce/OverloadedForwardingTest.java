@@ -9,12 +9,16 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.guarantees.ClusterFixture;
 import io.seglog.simulation.guarantees.KafkaTopicProbe;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OverloadedForwardingTest {
   private static final int BATCH_COUNT = 20;
@@ -43,8 +47,7 @@ class OverloadedForwardingTest {
           .get(index % connections.size())
           .sendRequest(topic.createRequest(0, createBatch(index)), 7);
     }
-    fixture.simulator.runUntil(
-        () -> fixture.sumCounter("replication_overloaded_appends") > 0, Duration.ofSeconds(5));
+    awaitOverload();
     fixture.simulator.runFor(Duration.ofMillis(10));
 
     ClusterFixture.setPaused(List.of(leader), true);
@@ -53,8 +56,56 @@ class OverloadedForwardingTest {
 
     topic.startReading();
     fixture.runSeconds(10);
-    assertThat(topic.storedValues.stream().map(value -> Integer.valueOf(value.strip())))
+    assertThat(listStoredIndexes())
         .containsExactlyInAnyOrderElementsOf(IntStream.range(0, BATCH_COUNT).boxed().toList());
+  }
+
+  /** The overload ends between two pipelined batches, which have no sequence to order them. */
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0})
+  void keepsOrderOfBatchesWithoutProducerIdAtOverloadedLeader(int acks) {
+    SimulatedBroker leader = topic.findLeader();
+    topic.connectTo(leader, "").callApi(topic.createRequest(-1, createBatch(-1)), 7);
+    List<Integer> followerIds = topic.lookUpRoute().getFollowerIdsList();
+    List<SimulatedBroker> gateways =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> !broker.equals(leader))
+            .sorted(Comparator.comparing(broker -> followerIds.contains(broker.getId())))
+            .toList();
+    List<SimulatedKafkaClient> connections =
+        gateways.stream().map(broker -> topic.connectTo(broker, "")).toList();
+    connections.forEach(client -> client.callApi(topic.createRequest(-1, createBatch(-1)), 7));
+    setDiskLatency(Duration.ofMillis(50));
+    for (SimulatedKafkaClient client : connections.subList(1, connections.size())) {
+      IntStream.range(0, 5)
+          .forEach(_ -> client.sendRequest(topic.createRequest(-1, createBatch(-1)), 7));
+    }
+    awaitOverload();
+
+    // The gateway learns of the first batch's refusal only after it has sent the second.
+    fixture.blockLink(leader, gateways.getFirst());
+    for (String value : List.of("0", "1")) {
+      MemoryRecords batch =
+          MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8)));
+      connections.getFirst().sendRequest(topic.createRequest(acks, batch), 7);
+      fixture.simulator.runFor(Duration.ofMillis(5));
+      setDiskLatency(Duration.ofMillis(1));
+      fixture.simulator.runFor(Duration.ofMillis(400));
+    }
+    fixture.simulator.getNetwork().healPartitions();
+
+    topic.startReading();
+    fixture.runSeconds(10);
+    assertThat(listStoredIndexes().filter(index -> index >= 0)).containsExactly(0, 1);
+  }
+
+  private void awaitOverload() {
+    fixture.simulator.runUntil(
+        () -> fixture.sumCounter("replication_overloaded_appends") > 0, Duration.ofSeconds(5));
+  }
+
+  private Stream<Integer> listStoredIndexes() {
+    return topic.storedValues.stream().map(value -> Integer.valueOf(value.strip()));
   }
 
   private void setDiskLatency(Duration latency) {
