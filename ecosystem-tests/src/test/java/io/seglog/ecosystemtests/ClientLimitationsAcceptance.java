@@ -12,6 +12,7 @@ import io.seglog.ecosystemtests.SteppedClient.Library;
 import io.seglog.runtime.Address;
 import io.seglog.systemtests.kafka.WireClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +22,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -236,32 +241,72 @@ class ClientLimitationsAcceptance {
     }
   }
 
+  /**
+   * On Seglog, the offsets are unavailable with their topic's shard: see ShardOutageClientsTest.
+   */
+  @Test
+  void latestSuccessorSkipsRecordsWhileOffsetsAreUnavailable() {
+    assumeTrue(cluster instanceof ReferenceKafka);
+    javaClient.sendRecords(partition, 5);
+    Map<String, Object> config = Map.of("group.id", name, "auto.offset.reset", "latest");
+    int coordinatorId;
+    try (KafkaConsumer<String, String> member = joinGroup(config)) {
+      assertThat(member.position(partition)).isEqualTo(5);
+      coordinatorId = describeGroup().coordinator().id();
+    }
+    if (javaClient.getLeaderId(partition) == coordinatorId) {
+      moveLeader(partition);
+    }
+    cluster.setBrokerPaused(coordinatorId, true);
+    String bootstrap = cluster.listKafkaAddresses().get(1 - coordinatorId).toString();
+    try (var survivorClient = new JavaKafkaClient(bootstrap);
+        KafkaConsumer<String, String> successor = survivorClient.createConsumer(config)) {
+      try {
+        successor.subscribe(List.of(name));
+        assertThat(successor.poll(Duration.ofSeconds(15))).isEmpty();
+        survivorClient.sendRecords(partition, 10);
+      } finally {
+        cluster.setBrokerPaused(coordinatorId, false);
+      }
+
+      waitUntil(
+          "the successor has its partition",
+          () -> {
+            assertThat(successor.poll(POLL_TIMEOUT)).isEmpty();
+            return !successor.assignment().isEmpty();
+          });
+      assertThat(successor.position(partition)).isEqualTo(15);
+    }
+  }
+
   @Test
   void removedJavaMemberCommitsToRecreatedTopic() throws InterruptedException {
-    javaClient.sendRecords(partition, 100);
-    try (KafkaConsumer<String, String> member =
-        joinGroup(
-            Map.of(
-                "group.protocol",
-                "consumer",
-                "max.poll.interval.ms",
-                2000,
-                "metadata.max.age.ms",
-                200))) {
-      waitUntil(
-          "the member is removed",
-          () ->
-              awaitResult(javaClient.admin().describeConsumerGroups(List.of(name)).all())
-                  .get(name)
-                  .members()
-                  .isEmpty());
-      javaClient.recreateTopic(name);
-      javaClient.sendRecords(partition, 150);
+    try (KafkaConsumer<String, String> member = removeMemberAndRecreateTopic(200)) {
       Thread.sleep(1000); // The commit names the topic id of the member's latest metadata.
 
       member.commitSync(Map.of(partition, new OffsetAndMetadata(100)));
 
       assertThat(javaClient.getCommittedOffset(name, partition)).isEqualTo(100);
+    }
+  }
+
+  /** The boundary of the previous limitation. */
+  @Test
+  void removedJavaMemberCannotCommitWithIdOfDeletedTopic() {
+    try (KafkaConsumer<String, String> member = removeMemberAndRecreateTopic(300_000)) {
+      assertThatThrownBy(() ->
+              member.commitSync(
+                  Map.of(partition, new OffsetAndMetadata(100)), Duration.ofSeconds(3)))
+          .isInstanceOfAny(
+              CommitFailedException.class, TimeoutException.class, UnknownTopicIdException.class);
+
+      assertThat(
+              awaitResult(
+                  javaClient
+                      .admin()
+                      .listConsumerGroupOffsets(name)
+                      .partitionsToOffsetAndMetadata()))
+          .isEmpty();
     }
   }
 
@@ -324,6 +369,27 @@ class ClientLimitationsAcceptance {
             new CreateTopicsRequest.Builder(creation).build())) {
       assertThat(broker.callApi(request).errorCounts()).containsOnlyKeys(Errors.NONE);
     }
+  }
+
+  private KafkaConsumer<String, String> removeMemberAndRecreateTopic(int metadataMaxAgeMillis) {
+    javaClient.sendRecords(partition, 100);
+    KafkaConsumer<String, String> member =
+        joinGroup(
+            Map.of(
+                "group.protocol",
+                "consumer",
+                "max.poll.interval.ms",
+                2000,
+                "metadata.max.age.ms",
+                metadataMaxAgeMillis));
+    waitUntil("the member is removed", () -> describeGroup().members().isEmpty());
+    javaClient.recreateTopic(name);
+    javaClient.sendRecords(partition, 150);
+    return member;
+  }
+
+  private ConsumerGroupDescription describeGroup() {
+    return awaitResult(javaClient.admin().describeConsumerGroups(List.of(name)).all()).get(name);
   }
 
   private KafkaConsumer<String, String> joinGroup(Map<String, Object> overrides) {

@@ -78,12 +78,12 @@ final class KafkaAdapter {
     this.pauseDetector = pauseDetector;
     isolationCheck = broker::isIsolated;
     var context = new AdapterContext(broker, localLoop, pauseDetector);
-    new GroupApis(registry, context).registerApis();
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
     this.smallProduceMemory = smallProduceMemory;
     frameMemory = new FrameMemory(context.getLoopMemoryBytes());
     var directory = new TopicDirectory(context);
+    new GroupApis(registry, context, directory).registerApis();
     var operations = new AdminOperations(context, directory, context.createTopicAdmin());
     var metadata =
         new MetadataHandler(context, directory, new TopicCreator(operations), sharedCatalog);

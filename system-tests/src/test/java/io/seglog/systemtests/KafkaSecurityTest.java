@@ -31,6 +31,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Metric;
@@ -283,6 +284,27 @@ class KafkaSecurityTest extends SecuredClusterTest {
       consumer.subscribe(List.of("visible"));
       assertThatThrownBy(() -> consumer.poll(TestCluster.TIMEOUT))
           .isInstanceOf(GroupAuthorizationException.class);
+    }
+  }
+
+  /** With the topic's metadata, a KIP-848 consumer commits by topic id. */
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void refusesCommitWithoutReadRuleForTopic(String groupProtocol) {
+    Map<String, Object> config = createSaslConfig("alice", PASSWORD);
+    config.putAll(
+        Map.of(
+            "group.protocol",
+            groupProtocol,
+            "group.id",
+            "alice-commit",
+            "enable.auto.commit",
+            false));
+    try (var consumer = createConsumer(config)) {
+      consumer.assign(List.of(VISIBLE));
+      consumer.endOffsets(List.of(VISIBLE));
+      assertThatThrownBy(() -> consumer.commitSync(Map.of(VISIBLE, new OffsetAndMetadata(0))))
+          .isInstanceOf(TopicAuthorizationException.class);
     }
   }
 

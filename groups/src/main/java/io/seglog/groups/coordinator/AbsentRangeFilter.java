@@ -1,5 +1,6 @@
 package io.seglog.groups.coordinator;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.StickyAssignor;
@@ -9,7 +10,8 @@ import org.apache.kafka.common.protocol.Errors;
 /**
  * Removes the ranges that a recreated topic lacks from the payloads of classic members, whose
  * metadata may be that of the deleted topic. The range count of an unavailable shard may be
- * outdated, so its topics are not filtered.
+ * outdated, so it is not applied. A cooperative member that keeps such a topic gets no further
+ * range of it.
  */
 record AbsentRangeFilter(HostedGroup group) {
   /** Java's sticky assignors count an absent owned range toward a quota, and then throw. */
@@ -48,7 +50,8 @@ record AbsentRangeFilter(HostedGroup group) {
     return ClassicPayloads.removeAssignedRanges(
         assignment,
         (name, index) -> {
-          boolean isAbsent = isAbsentRange(memberId, name, index);
+          boolean isAbsent =
+              isAbsentRange(memberId, name, index) || isNewUnavailableRange(member, name, index);
           if (isAbsent) {
             member.absentIndexesByTopic.merge(name, index, Math::min);
           }
@@ -63,7 +66,8 @@ record AbsentRangeFilter(HostedGroup group) {
             group
                 .getTopics()
                 .findTopic(entry.getKey())
-                .filter(topic -> entry.getValue() < topic.getRangeCount())
+                .filter(topic ->
+                    topic.getGate().isAssignable() && entry.getValue() < topic.getRangeCount())
                 .isPresent());
   }
 
@@ -76,6 +80,14 @@ record AbsentRangeFilter(HostedGroup group) {
               (name, index) -> isAbsentRange(member.memberId(), name, index)));
     }
     return response;
+  }
+
+  /** The member would wait for the range's offset. */
+  private boolean isNewUnavailableRange(GroupMembers.MemberState member, String name, int index) {
+    Set<Integer> retainedIndexes = member.retainedRanges.get(name);
+    return retainedIndexes != null
+        && !retainedIndexes.contains(index)
+        && group.getTopics().keepsOwners(name);
   }
 
   /** Only a member of the consumer protocol type has subscribed topics. */

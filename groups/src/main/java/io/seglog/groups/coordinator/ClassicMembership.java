@@ -141,6 +141,10 @@ public final class ClassicMembership {
             member.needsUnmodifiedAssignment = ClassicPayloads.needsUnmodifiedAssignment(request);
             member.ownedTopics =
                 member.needsUnmodifiedAssignment ? ClassicPayloads.readOwnedTopics(request) : null;
+            member.retainedRanges =
+                member.needsUnmodifiedAssignment
+                    ? Map.of()
+                    : ClassicPayloads.readOwnedRanges(request, group.getTopics()::keepsOwners);
           }
           absentRangeFilter.filterJoinResponse(response, callback);
         });
@@ -504,6 +508,8 @@ public final class ClassicMembership {
               } else {
                 GroupMembers.MemberState member = group.getMembers().getMember(memberId);
                 var unassignableTopics = new TreeSet<>(selectUnassignableTopics(memberId));
+                unassignableTopics.removeIf(name ->
+                    member.retainedRanges.containsKey(name) && group.getTopics().keepsOwners(name));
                 releaseDeletedTopics(member, unassignableTopics);
                 member.unassignableTopics = unassignableTopics;
                 response.setAssignment(
@@ -521,6 +527,8 @@ public final class ClassicMembership {
                               ConsumerProtocol.PROTOCOL_TYPE, response.assignment()));
                 }
                 member.hasClassicAssignment = true;
+                member.retainedRanges = Map.of();
+                member.hasFetchedOffsets = false;
                 member.mayRejoin = false;
                 callback.accept(response);
               }

@@ -6,11 +6,13 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -62,6 +64,20 @@ public final class ClassicPayloads {
         .flatMap(subscription -> subscription.ownedPartitions().stream())
         .map(topic -> topic.topic())
         .collect(Collectors.toSet());
+  }
+
+  /** Returns the ranges of the selected topics that a cooperative member keeps while it joins. */
+  static Map<String, Set<Integer>> readOwnedRanges(
+      JoinGroupRequestData request, Predicate<String> isSelected) {
+    return request.protocols().stream()
+        .flatMap(protocol -> parseSubscription(protocol.metadata()).stream())
+        .flatMap(subscription -> subscription.ownedPartitions().stream())
+        .filter(topic -> isSelected.test(topic.topic()))
+        .collect(
+            Collectors.toMap(
+                topic -> topic.topic(),
+                topic -> Set.copyOf(topic.partitions()),
+                (first, _) -> first));
   }
 
   /**

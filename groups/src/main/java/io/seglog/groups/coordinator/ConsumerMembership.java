@@ -80,6 +80,7 @@ public record ConsumerMembership(HostedGroup group) {
               ? new AssignmentHistory(group.getStateMachine())
               : member.assignmentHistory;
       group.getTopics().recordAssignment(history.selectNewRanges(response.assignment()));
+      member.hasFetchedOffsets = false;
       history.addAssignment(response.assignment());
       member.assignmentHistory = history;
       if (client.sendTime() != null && request.memberEpoch() == GroupMethods.JOIN_EPOCH) {

@@ -5,6 +5,7 @@ import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ClassicHeartbeatRequest;
 import io.seglog.protocol.message.ClassicHeartbeatResponse;
 import io.seglog.protocol.message.ClassicLeaveRequest;
@@ -19,8 +20,12 @@ import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupHeartbeatResponse;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -147,18 +152,34 @@ public final class GroupCoordinator {
             callback,
             hosted -> {
               boolean wasActive = hosted.filter(HostedGroup::isActive).isPresent();
-              hosted
-                  .map(group -> new OffsetReader(context.shards(), group.getTopics()::awaitCommits))
-                  .orElseGet(() -> new OffsetReader(context.shards()))
-                  .fetchOffsets(
-                      request,
-                      result ->
-                          callback.accept(
-                              // Only the next coordinator knows which starts the members may get.
-                              wasActive && hosted.orElseThrow().isDiscarded()
-                                  ? Result.ofFailure(HostedGroup.DISCARDED)
-                                  : result.map(
-                                      offsets -> GroupTopics.selectStarts(hosted, offsets))));
+              Consumer<Result<GroupOffsetsResponse>> respond =
+                  result ->
+                      callback.accept(
+                          // Only the next coordinator knows which starts the members may get.
+                          wasActive && hosted.orElseThrow().isDiscarded()
+                              ? Result.ofFailure(HostedGroup.DISCARDED)
+                              : result.map(offsets -> GroupTopics.selectStarts(hosted, offsets)));
+              hosted.ifPresentOrElse(
+                  group -> group.getTopics().fetchOffsets(request, respond),
+                  () -> new OffsetReader(context.shards()).fetchOffsets(request, respond));
+            }));
+  }
+
+  /** Reports the group's topics that have the name hashes in {@code topicIds}, without a lookup. */
+  public void findTopics(
+      String name, List<TopicId> topicIds, Consumer<Result<Map<TopicId, TopicSummary>>> callback) {
+    findGroupIfConnected(
+        name,
+        Result.forwardFailure(
+            callback,
+            hosted -> {
+              var topicsById = new HashMap<TopicId, TopicSummary>();
+              for (TopicId topicId : topicIds) {
+                hosted
+                    .flatMap(group -> group.getTopics().findSummary(topicId))
+                    .ifPresent(topic -> topicsById.put(topicId, topic));
+              }
+              callback.accept(Result.ofValue(topicsById));
             }));
   }
 

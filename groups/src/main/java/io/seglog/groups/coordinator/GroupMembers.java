@@ -78,6 +78,11 @@ final class GroupMembers {
     /** The topics that a classic member kept at its last join, or null if they are unknown. */
     @Nullable Set<String> ownedTopics;
 
+    /**
+     * From a cooperative member's join until its sync: its ranges that have to keep their owner.
+     */
+    Map<String, Set<Integer>> retainedRanges = Map.of();
+
     /** The subscribed topics of which a classic leader has assigned no range. */
     Set<String> unassignedTopics = Set.of();
 
@@ -87,7 +92,10 @@ final class GroupMembers {
     /** The generation that a classic leader must leave because its range count was outdated. */
     @Nullable Integer outdatedGeneration;
 
-    /** The lowest absent range index that was removed from a classic member's last assignment. */
+    /**
+     * The lowest index of an absent or unavailable range that was removed from a classic member's
+     * last assignment.
+     */
     final Map<String, Integer> absentIndexesByTopic = new LinkedHashMap<>();
 
     /** How many consecutive syncs have lacked a Streams input although no shard was down. */
@@ -107,6 +115,9 @@ final class GroupMembers {
 
     /** Whether the classic member's last heartbeat since its assignment may make it join again. */
     boolean mayRejoin;
+
+    /** Whether the Kafka member has fetched offsets here since it was last assigned ranges. */
+    boolean hasFetchedOffsets;
 
     /** Whether a topic has grown since a classic follower was made to refresh its metadata. */
     boolean needsMetadataRefresh;

@@ -1,11 +1,15 @@
 package io.seglog.groups.coordinator;
 
 import com.google.re2j.Pattern;
+import io.seglog.groups.query.OffsetReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.LatestStart;
 import io.seglog.protocol.message.RangeStart;
@@ -15,6 +19,7 @@ import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.loop.FanOut;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +45,10 @@ final class GroupTopics {
   private final CoordinatorContext context;
   private final HostedGroup group;
   private final Map<String, TrackedTopic> topicsByName = new LinkedHashMap<>();
+
+  /** Has one of the topics whose names collide. */
+  private final Map<Integer, TrackedTopic> topicsByNameHash = new HashMap<>();
+
   private Set<String> matchingNames = Set.of();
 
   /** The subscribed patterns whose topics exceeded the limit of one group at the last listing. */
@@ -64,6 +73,7 @@ final class GroupTopics {
     if (topic == null) {
       topic = new TrackedTopic(context, group, name);
       topicsByName.put(name, topic);
+      topicsByNameHash.put(TopicNames.hashName(name), topic);
       if (group.isDiscarded()) {
         topic.close();
       }
@@ -74,6 +84,14 @@ final class GroupTopics {
 
   Optional<TrackedTopic> findTopic(String name) {
     return Optional.ofNullable(topicsByName.get(name));
+  }
+
+  /**
+   * Returns a topic whose name has the hash in {@code topicId}. It may have another id, or none.
+   */
+  Optional<TopicSummary> findSummary(TopicId topicId) {
+    return Optional.ofNullable(topicsByNameHash.get(topicId.getNameHash()))
+        .map(topic -> topic.toStoredTopic().getSummary());
   }
 
   /** Runs {@code callback} once each of {@code names} is open, unknown or unavailable. */
@@ -94,13 +112,33 @@ final class GroupTopics {
         _ -> callback.run());
   }
 
-  /** As {@link TrackedTopic#awaitCommits}, for a topic that may not be tracked. */
-  void awaitCommits(String name, Consumer<Result<Empty>> callback) {
+  /** Reads each topic after {@link TrackedTopic#awaitCommits}. */
+  void fetchOffsets(GroupFetchRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
+    Optional<GroupMembers.MemberState> newOwner =
+        group
+            .getMembers()
+            .findMember(request.getMemberId())
+            .filter(member -> !member.hasFetchedOffsets);
+    new OffsetReader(
+            context.shards(), (name, done) -> awaitCommits(name, newOwner.isPresent(), done))
+        .fetchOffsets(
+            request,
+            result -> {
+              if (result.isSuccess()
+                  && result.getValue().getTopicsList().stream()
+                      .noneMatch(TopicOffsets::hasFailure)) {
+                newOwner.ifPresent(member -> member.hasFetchedOffsets = true);
+              }
+              callback.accept(result);
+            });
+  }
+
+  private void awaitCommits(String name, boolean isFromNewOwner, Consumer<Result<Empty>> callback) {
     TrackedTopic topic = topicsByName.get(name);
     if (topic == null) {
       callback.accept(Result.DONE);
     } else {
-      topic.awaitCommits(callback);
+      topic.awaitCommits(isFromNewOwner, callback);
     }
   }
 
@@ -144,7 +182,7 @@ final class GroupTopics {
                       .filter(start -> start.getSource() == RangeStart.Source.NATIVE_LATEST)
                       .toList());
       response.addTopics(
-          starts.size() == topic.getStartsCount()
+          starts.equals(topic.getStartsList())
               ? topic
               : topic.toBuilder().clearStarts().addAllStarts(starts).build());
     }
@@ -191,6 +229,18 @@ final class GroupTopics {
                 topic.hasUnknownPosition()
                     || (toleratesUnavailableRanges && topic.hasUncommittableRange()))
         && topicsByName.values().stream().noneMatch(topic -> topic.getGate().isRebalanceRequired());
+  }
+
+  /**
+   * Returns whether cooperative members keep their ranges of an unavailable topic in a rebalance.
+   */
+  boolean keepsOwners(String name) {
+    return findTopic(name)
+        .filter(topic ->
+            topic.hasUnknownPosition()
+                && topic.isShardUnavailable()
+                && !topic.getGate().isRebalanceRequired())
+        .isPresent();
   }
 
   /** As {@link TrackedTopic#hasUnknownPosition}, for any topic. */
@@ -264,6 +314,7 @@ final class GroupTopics {
         topic.getResolver().refreshTopic();
       } else {
         topicsByName.remove(name);
+        topicsByNameHash.remove(TopicNames.hashName(name), topic);
         topic.closeAsUnused();
         group.getStateMachine().setTopic(name, null);
       }

@@ -122,7 +122,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                 commitNumber,
                 offsets,
                 result -> {
-                  if (result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) && !offsets.hasTopicId()) {
+                  if (result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)) {
                     topic.awaitState(
                         /* needsNewLookup= */ true,
                         retry); // The topic may have been created again.
@@ -135,7 +135,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             || topic
                 .getState()
                 .findOpenTopic()
-                .filter(open -> !offsets.getOffsetsList().stream().allMatch(open.topic()::hasRange))
+                .filter(open ->
+                    hasOtherId(open.topic(), offsets)
+                        || !offsets.getOffsetsList().stream().allMatch(open.topic()::hasRange))
                 .isPresent();
     topic.awaitState(mayLackRange, attempt);
   }
@@ -297,6 +299,9 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                     .getTopics()
                     .defersRevocation(
                         List.of(topic.getName()), /* toleratesUnavailableRanges= */ false)
+                // A cooperative member commits before it revokes ranges, and then joins again.
+                && !ClassicPayloads.hasPendingRevocation(
+                    group.getStateMachine().describeClassicGroup())
             : topic.getGate().getAction() == AssignmentGate.Action.PIN
                 && topic.hasUnknownPosition();
     return mayLosePosition && topic.isShardUnavailable() && group.getStateMachine().isStable();
@@ -341,10 +346,21 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         .exception("topic " + topicName + " has been deleted since it was assigned to the member");
   }
 
+  private static boolean hasOtherId(AssignableTopic topic, TopicOffsets offsets) {
+    return offsets.hasTopicId() && !TopicId.fromKey(offsets.getTopicId()).equals(topic.topicId());
+  }
+
   private void checkTopic(AssignableTopic topic, TopicOffsets offsets) {
-    if (offsets.hasTopicId() && !TopicId.fromKey(offsets.getTopicId()).equals(topic.topicId())) {
-      throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception(
-          "topic " + topic.name() + " has been deleted and created again");
+    if (hasOtherId(topic, offsets)) {
+      if (mayHoldPosition(topic.name())) {
+        throw createDeletedTopicException(topic.name());
+      }
+      // Java would repeat a retriable refusal with the new id.
+      Errors error =
+          request.getIsFromFormerMember()
+              ? Errors.UNKNOWN_MEMBER_ID
+              : Errors.UNKNOWN_TOPIC_OR_PARTITION;
+      throw error.exception("topic " + topic.name() + " has been deleted and created again");
     }
     if (request.hasMember()) {
       group.getStateMachine().checkCommit(request.getMember(), topic, offsets.getOffsetsList());

@@ -50,7 +50,6 @@ final class StartPositions {
   private int observedRangeCount;
 
   private boolean hasReaders;
-  private boolean awaitsFetch;
   private boolean mayHaveObservedStarts;
 
   /** Whether an earlier coordinator had readers, of which none has been seen here. */
@@ -89,17 +88,11 @@ final class StartPositions {
         && !session.hasAllPositions(rangeCount);
   }
 
-  /** Returns whether no fetch of the offsets has succeeded since the last assignment. */
-  boolean awaitsFetch() {
-    return awaitsFetch;
-  }
-
   /** Call this before the member that gets {@code rangeIndexes} counts as a reader. */
   void recordAssignment(List<Integer> rangeIndexes, int rangeCount) {
     updateReaders(rangeCount);
     for (int index : rangeIndexes) {
       if (index >= 0 && index < rangeCount) {
-        awaitsFetch = true;
         assignedRanges.set(index);
         if (fetchedRanges.get(index)) {
           resumableRanges.set(index);
@@ -134,14 +127,20 @@ final class StartPositions {
     }
   }
 
-  /** Records a fetch of the offsets, and returns the {@code starts} that it may have. */
+  /**
+   * Records a fetch of the offsets, and returns the {@code starts} that it may have. After a fault,
+   * a member may list its end on another broker, so a listed end then applies to every policy.
+   */
   List<RangeStart> selectStarts(List<RangeStart> starts) {
-    awaitsFetch = false;
     fetchedRanges.or(assignedRanges);
     return starts.stream()
         .filter(start ->
             start.getSource() != RangeStart.Source.OBSERVED
                 || resumableRanges.get(start.getRangeIndex()))
+        .map(start ->
+            start.getIsOnlyForLatest() && isInGracePeriod()
+                ? start.toBuilder().clearIsOnlyForLatest().build()
+                : start)
         .toList();
   }
 

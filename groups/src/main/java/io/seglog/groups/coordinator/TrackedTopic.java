@@ -143,14 +143,14 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
    * more. It fails at once for a shard that is known to be unavailable: a Kafka member's heartbeats
    * queue behind its fetch.
    */
-  void awaitCommits(Consumer<Result<Empty>> callback) {
+  void awaitCommits(boolean isFromNewOwner, Consumer<Result<Empty>> callback) {
     if (getState() instanceof TopicState.Loading) {
-      resolver.awaitState(/* needsNewLookup= */ false, () -> awaitCommits(callback));
+      resolver.awaitState(
+          /* needsNewLookup= */ false, () -> awaitCommits(isFromNewOwner, callback));
     } else if (isShardUnavailable() || (current == null && gate.findTopic().isPresent())) {
       // A new owner waits for the offsets of all its ranges together. Any other sender, such as a
       // lag monitor, must not cost the members a position.
-      if ((current != null && current.starts().awaitsFetch())
-          || !group.getTopics().hasUnknownPosition()) {
+      if (isFromNewOwner || !group.getTopics().hasUnknownPosition()) {
         requireRebalance();
       }
       callback.accept(getState().toResult().flatMap(_ -> Result.DONE));

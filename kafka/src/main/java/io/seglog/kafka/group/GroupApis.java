@@ -4,6 +4,7 @@ import io.seglog.groups.GroupService;
 import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.statemachine.MemberClient;
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
@@ -13,6 +14,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,7 +28,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 
 /** Registers the group APIs, and runs their handlers on the control loop. */
-public record GroupApis(ApiRegistry registry, AdapterContext context) {
+public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirectory directory) {
   /** Created on the connection's loop, and run on the control loop. */
   private interface Handler<R> extends BiConsumer<R, Consumer<Result<ApiMessage>>> {}
 
@@ -43,19 +45,8 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
     GroupService groups = context.broker().groups();
     registerApi(ApiKeys.FIND_COORDINATOR, 6, FindCoordinatorRequest.class, this::createFindHandler);
     registerApi(ApiKeys.HEARTBEAT, 4, HeartbeatRequest.class, this::createHeartbeatHandler);
-    // Version 10 of OffsetCommit and OffsetFetch replaces topic names with ids.
-    registerApi(
-        ApiKeys.OFFSET_FETCH,
-        9,
-        OffsetFetchRequest.class,
-        call ->
-            new OffsetFetchHandler(
-                    groups,
-                    call.getConnection().getProfile(),
-                    call.getReservation(),
-                    StartRecorder.getRecorder(call.getConnection())
-                        .createFetchListener(call, groups, context.getEventLoop()))
-                ::fetchOffsets);
+    // Version 10 replaces topic names with ids.
+    registerApi(ApiKeys.OFFSET_FETCH, 9, OffsetFetchRequest.class, this::createFetchHandler);
     registerApi(
         ApiKeys.LIST_GROUPS,
         5,
@@ -65,7 +56,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
     registerCoordinatorApi(ApiKeys.SYNC_GROUP, 5);
     registerCoordinatorApi(ApiKeys.LEAVE_GROUP, 5);
     registerCoordinatorApi(ApiKeys.CONSUMER_GROUP_HEARTBEAT, 1);
-    registerCoordinatorApi(ApiKeys.OFFSET_COMMIT, 9);
+    registerCoordinatorApi(ApiKeys.OFFSET_COMMIT, 10);
     registerCoordinatorApi(ApiKeys.OFFSET_DELETE, 0);
     registerCoordinatorApi(ApiKeys.DESCRIBE_GROUPS, 6);
     registerCoordinatorApi(ApiKeys.CONSUMER_GROUP_DESCRIBE, 1);
@@ -93,6 +84,19 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
     return new FindCoordinatorHandler(
             context.broker().groups().getLocator(), profile, selector, createCloser(call))
         ::findCoordinators;
+  }
+
+  private Handler<OffsetFetchRequest> createFetchHandler(KafkaCall<OffsetFetchRequest> call) {
+    GroupService groups = context.broker().groups();
+    Map<String, String> memberIdsByGroup = ConnectionMember.getMember(call).getMemberIdsByGroup();
+    return new OffsetFetchHandler(
+            groups,
+            call.getConnection().getProfile(),
+            call.getReservation(),
+            memberIdsByGroup,
+            StartRecorder.getRecorder(call.getConnection())
+                .createFetchListener(call, memberIdsByGroup, groups, context.getEventLoop()))
+        ::fetchOffsets;
   }
 
   private Handler<HeartbeatRequest> createHeartbeatHandler(KafkaCall<HeartbeatRequest> call) {
@@ -232,26 +236,34 @@ public record GroupApis(ApiRegistry registry, AdapterContext context) {
       Class<R> requestClass,
       Function<KafkaCall<R>, Handler<R>> handlerFactory) {
     registry.registerApi(
-        key, maxVersion, requestClass, call -> dispatchCall(call, handlerFactory.apply(call)));
+        key,
+        maxVersion,
+        requestClass,
+        call -> dispatchCall(call, requestClass, handlerFactory.apply(call)));
   }
 
-  private <R extends AbstractRequest> void dispatchCall(KafkaCall<R> call, Handler<R> handler) {
-    StartRecorder.getRecorder(call.getConnection()).recordMember(call);
+  private <R extends AbstractRequest> void dispatchCall(
+      KafkaCall<R> call, Class<R> requestClass, Handler<R> handler) {
+    ConnectionMember.getMember(call).recordRequest(call);
     CommitBarrier barrier = call.getConnection().getState(CommitBarrier.class, CommitBarrier::new);
     Consumer<ApiMessage> respond =
         response -> {
           getResponseTime(call).nanos = context.getNanoTime();
           call.sendResponse(response);
         };
-    if (call.getRequest() instanceof OffsetCommitRequest) {
+    if (call.getRequest() instanceof OffsetCommitRequest commit) {
       barrier.beginCommit();
-      runHandler(
-          call.getRequest(),
-          handler,
-          response -> {
-            respond.accept(response);
-            barrier.endCommit();
-          });
+      call.getConnection()
+          .getState(
+              CommitTopicResolver.class,
+              connection -> new CommitTopicResolver(context, directory, connection))
+          .runCommit(
+              commit,
+              (resolved, done) -> runHandler(requestClass.cast(resolved), handler, done),
+              response -> {
+                respond.accept(response);
+                barrier.endCommit();
+              });
     } else {
       barrier.runAfterCommits(() -> runHandler(call.getRequest(), handler, respond));
     }

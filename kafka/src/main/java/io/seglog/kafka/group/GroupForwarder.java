@@ -56,7 +56,6 @@ final class GroupForwarder {
     return new Origin(
         ForwardedGroupRequest.newBuilder()
             .setApiKey(call.getHeader().apiKey().id)
-            .setApiVersion(call.getRequest().version())
             .setClientId(call.getHeader().clientId())
             .setClientHost(call.getConnection().getRemoteAddress().host())
             .setHeapBytes(call.getReservation().getSizeBytes())
@@ -152,7 +151,8 @@ final class GroupForwarder {
       Origin origin,
       AbstractRequest request,
       Consumer<Result<AbstractResponse>> callback) {
-    ForwardedGroupRequest.Builder forwarded = origin.fields().toBuilder();
+    ForwardedGroupRequest.Builder forwarded =
+        origin.fields().toBuilder().setApiVersion(request.version());
     sendTimes.addSendTimes(forwarded, coordinator.getBrokerId(), origin.lastResponseNanos());
     boolean hasSendTimes = forwarded.hasConnectionSendTime();
     if (hasSendTimes) {

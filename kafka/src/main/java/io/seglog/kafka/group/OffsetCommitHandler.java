@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.groups.GroupService;
 import io.seglog.groups.statemachine.GroupErrors;
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.metadata.operation.OperationValidator;
@@ -17,6 +18,7 @@ import io.seglog.protocol.message.TopicOffsets;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -46,18 +48,18 @@ record OffsetCommitHandler(GroupService groups, CommitSession session, ClientPro
               .setEpoch(data.generationIdOrMemberEpoch());
       Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
     } else {
-
       commit.setIsFromFormerMember(profile.commitsAsFencedMember() && !data.memberId().isEmpty());
     }
     for (var topic : data.topics()) {
-      commit
-          .addTopicsBuilder()
-          .setTopic(topic.name())
-          .addAllOffsets(
-              topic.partitions().stream()
-                  .filter(OffsetCommitHandler::hasValidMetadata)
-                  .map(OffsetCommitHandler::toOffset)
-                  .toList());
+      TopicOffsets.Builder offsets = commit.addTopicsBuilder().setTopic(topic.name());
+      if (!topic.topicId().equals(Uuid.ZERO_UUID)) {
+        offsets.setTopicId(TopicUuids.toTopicId(topic.topicId()).toKey());
+      }
+      offsets.addAllOffsets(
+          topic.partitions().stream()
+              .filter(OffsetCommitHandler::hasValidMetadata)
+              .map(OffsetCommitHandler::toOffset)
+              .toList());
     }
     session.commitOffsets(
         commit,

@@ -31,14 +31,22 @@ import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
 import org.jspecify.annotations.Nullable;
 
-/** OffsetFetch. */
+/**
+ * OffsetFetch.
+ *
+ * @param memberIdsByGroup the member that uses the connection, if one does
+ */
 record OffsetFetchHandler(
     GroupService groups,
     ClientProfile profile,
     MemoryBudget.Reservation reservation,
+    Map<String, String> memberIdsByGroup,
     Listener listener) {
   interface Listener {
-    /** {@code offsets} includes the starts that the client gets. */
+    /**
+     * The starts that the client gets are among the offsets, and those only for {@code latest}
+     * remain.
+     */
     void onFetch(
         String group, Map<String, Set<Integer>> partitionsByTopic, GroupOffsetsResponse offsets);
   }
@@ -141,6 +149,7 @@ record OffsetFetchHandler(
       groups.fetchOffsets(
           GroupFetchRequest.newBuilder()
               .setGroup(group)
+              .setMemberId(memberIdsByGroup.getOrDefault(group, ""))
               .addAllTopics(partitionsByTopic.keySet())
               .build(),
           result -> {
@@ -165,8 +174,11 @@ record OffsetFetchHandler(
     for (TopicOffsets.Builder topic : response.getTopicsBuilderList()) {
       Set<Integer> requestedIndexes = partitionsByTopic.getOrDefault(topic.getTopic(), Set.of());
       var startsByIndex = new TreeMap<Integer, Long>();
+      var listedEnds = new ArrayList<RangeStart>();
       for (RangeStart start : topic.getStartsList()) {
-        if (start.getSource() != RangeStart.Source.NATIVE_LATEST
+        if (start.getIsOnlyForLatest()) {
+          listedEnds.add(start);
+        } else if (start.getSource() != RangeStart.Source.NATIVE_LATEST
             && requestedIndexes.contains(start.getRangeIndex())) {
           startsByIndex.merge(start.getRangeIndex(), start.getOffset(), Math::min);
         }
@@ -175,7 +187,7 @@ record OffsetFetchHandler(
       // applies.
       startsByIndex.forEach((index, offset) ->
           topic.addOffsets(CommittedOffset.newBuilder().setRangeIndex(index).setOffset(offset)));
-      topic.clearStarts();
+      topic.clearStarts().addAllStarts(listedEnds);
     }
     return response.build();
   }

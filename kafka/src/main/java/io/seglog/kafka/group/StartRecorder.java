@@ -1,6 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.Failures;
@@ -9,6 +10,7 @@ import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.RangeStart;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.EventLoop;
@@ -18,33 +20,32 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
 import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
-import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the coordinator where a member starts a partition without an offset, if the member's
- * library {@linkplain io.seglog.kafka.connection.ClientProfile#listsEndOnlyToReset reveals that}.
- * Confined to the connection's loop.
+ * library {@linkplain ClientProfile#listsEndOnlyToReset reveals that}. A later member that lists
+ * the same end gets the stored one, and one with {@code earliest} does not. Confined to the
+ * connection's loop.
  */
 public final class StartRecorder {
-  private record Member(String group, String memberId) {}
-
   /** The partitions for which the last OffsetFetch had no offset. */
-  private record UnresolvedTopic(TopicKey topicId, BitSet indexes) {}
+  private record UnresolvedTopic(
+      TopicKey topicId, BitSet indexes, Map<Integer, Long> storedEndsByIndex) {}
 
   private record Fetch(
-      Member member,
+      String group,
+      String memberId,
       Map<String, UnresolvedTopic> topicsByName,
       GroupService groups,
       EventLoop loop) {}
 
-  private @Nullable Member member;
   private @Nullable Fetch lastFetch;
 
   private StartRecorder() {}
@@ -53,7 +54,10 @@ public final class StartRecorder {
     return connection.getState(StartRecorder.class, _ -> new StartRecorder());
   }
 
-  /** Runs {@code callback} once the coordinator has the starts, or cannot be reached. */
+  /**
+   * Puts the stored ends into {@code responses}. Runs {@code callback} once the coordinator has the
+   * others, or cannot be reached.
+   */
   public void recordEnds(
       ListOffsetsRequest request, List<ListOffsetsTopicResponse> responses, Runnable callback) {
     Fetch fetch = lastFetch;
@@ -63,8 +67,8 @@ public final class StartRecorder {
     }
     var commit =
         GroupCommitRequest.newBuilder()
-            .setGroup(fetch.member().group())
-            .setMember(CommittingMember.newBuilder().setMemberId(fetch.member().memberId()));
+            .setGroup(fetch.group())
+            .setMember(CommittingMember.newBuilder().setMemberId(fetch.memberId()));
     for (int index = 0; index < responses.size(); index++) {
       UnresolvedTopic topic = fetch.topicsByName().get(responses.get(index).name());
       if (topic != null) {
@@ -81,26 +85,25 @@ public final class StartRecorder {
     }
   }
 
-  /** An admin client also lists ends after it has fetched a group's offsets, but is no member. */
-  void recordMember(KafkaCall<?> call) {
-    if (call.getConnection().getProfile().usesGateway()) {
-      if (call.getRequest() instanceof SyncGroupRequest sync) {
-        member = new Member(sync.data().groupId(), sync.data().memberId());
-      } else if (call.getRequest() instanceof HeartbeatRequest heartbeat) {
-        member = new Member(heartbeat.data().groupId(), heartbeat.data().memberId());
-      }
-    }
-  }
-
   /** The result may be called on any loop. */
   OffsetFetchHandler.Listener createFetchListener(
-      KafkaCall<?> call, GroupService groups, EventLoop connectionLoop) {
-    Member sender = call.getConnection().getProfile().listsEndOnlyToReset() ? member : null;
+      KafkaCall<?> call,
+      Map<String, String> memberIdsByGroup,
+      GroupService groups,
+      EventLoop connectionLoop) {
+    ClientProfile profile = call.getConnection().getProfile();
+    boolean revealsStart = profile.usesGateway() && profile.listsEndOnlyToReset();
     return (group, partitionsByTopic, offsets) -> {
-      if (sender != null && sender.group().equals(group)) {
+      // An admin client also lists ends after it has fetched a group's offsets, but is no member.
+      String memberId = memberIdsByGroup.get(group);
+      if (revealsStart && memberId != null) {
         var fetch =
             new Fetch(
-                sender, findUnresolvedTopics(partitionsByTopic, offsets), groups, connectionLoop);
+                group,
+                memberId,
+                findUnresolvedTopics(partitionsByTopic, offsets),
+                groups,
+                connectionLoop);
         connectionLoop.execute(() -> lastFetch = fetch.topicsByName().isEmpty() ? null : fetch);
       }
     };
@@ -118,7 +121,13 @@ public final class StartRecorder {
           .filter(offset -> offset.getOffset() >= 0)
           .forEach(offset -> indexes.clear(offset.getRangeIndex()));
       if (!indexes.isEmpty()) {
-        topicsByName.put(topic.getTopic(), new UnresolvedTopic(topic.getTopicId(), indexes));
+        topicsByName.put(
+            topic.getTopic(),
+            new UnresolvedTopic(
+                topic.getTopicId(),
+                indexes,
+                topic.getStartsList().stream()
+                    .collect(Collectors.toMap(RangeStart::getRangeIndex, RangeStart::getOffset))));
       }
     }
     return topicsByName;
@@ -130,14 +139,20 @@ public final class StartRecorder {
     var ends = TopicOffsets.newBuilder().setTopic(request.name()).setTopicId(topic.topicId());
     for (int position = 0; position < response.partitions().size(); position++) {
       ListOffsetsPartitionResponse found = response.partitions().get(position);
-      if (found.errorCode() == Errors.NONE.code()
-          && found.partitionIndex() >= 0
-          && topic.indexes().get(found.partitionIndex())) {
-        topic.indexes().clear(found.partitionIndex());
-        if (request.partitions().get(position).timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-          ends.addStartsBuilder().setRangeIndex(found.partitionIndex()).setOffset(found.offset());
+      int index = found.partitionIndex();
+      if (found.errorCode() != Errors.NONE.code() || index < 0) {
+        continue;
+      }
+      if (request.partitions().get(position).timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+        // KafkaJS lists a partition once per fetcher, and may use any of the results.
+        Long storedEnd = topic.storedEndsByIndex().get(index);
+        if (storedEnd != null) {
+          found.setOffset(Math.min(storedEnd, found.offset()));
+        } else if (topic.indexes().get(index)) {
+          ends.addStartsBuilder().setRangeIndex(index).setOffset(found.offset());
         }
       }
+      topic.indexes().clear(index);
     }
     return ends.build();
   }

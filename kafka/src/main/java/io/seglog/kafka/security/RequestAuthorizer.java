@@ -145,6 +145,9 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
       case LeaveGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case ConsumerGroupHeartbeatRequestData data ->
           checkConsumer(data.groupId(), listSubscribedTopics(data));
+      // From version 10 on, the handler checks the name of each topic id.
+      case OffsetCommitRequestData data when request.version() >= 10 ->
+          checkConsumer(data.groupId(), Stream.empty());
       case OffsetCommitRequestData data ->
           checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
       case OffsetDeleteRequestData data ->

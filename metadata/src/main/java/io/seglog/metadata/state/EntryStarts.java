@@ -132,7 +132,11 @@ final class EntryStarts {
     offsetsByKey.forEach((key, storedOffset) -> {
       Range range = topic.getRange(key.rangeIndex());
       long offset = Math.max(storedOffset, range.getStartOffset());
-      starts.addRanges(key.createStart(offset).setMayHaveRecords(mayHaveRecords(range, offset)));
+      starts.addRanges(
+          key.createStart(offset)
+              .setMayHaveRecords(mayHaveRecords(range, offset))
+              .setIsOnlyForLatest(
+                  key.source() == Source.OBSERVED && offset > range.getStartOffset()));
     });
     for (int index = 0; hasResetMarker && index < topic.getRangeCount(); index++) {
       if (!entry.hasOffset(index)) {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A range has two records before a KafkaJS member subscribes, which never commits. */
 class ListedStartTest {
@@ -55,6 +57,46 @@ class ListedStartTest {
     member.reconnect(KAFKAJS);
 
     assertThat(rejoinGroup()).isEqualTo(2);
+  }
+
+  /** The member that has listed the end stays a reader, as in a rolling deployment. */
+  @Test
+  void givesListedEndOnlyToOwnerThatListsEnd() {
+    member.resolvePosition(TOPIC, LATEST_TIMESTAMP);
+    cluster.appendRecords(TOPIC, 0, 3);
+
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(member.resolvePosition(TOPIC, EARLIEST_TIMESTAMP)).isZero();
+    assertThat(rejoinGroup()).isEqualTo(2);
+    assertThat(ClassicMember.listOffset(member.client, TOPIC, LATEST_TIMESTAMP))
+        .as("the request of another KafkaJS fetcher")
+        .isEqualTo(2);
+  }
+
+  /**
+   * A member's ListOffsets may then go to another broker, so OffsetFetch returns the listed end.
+   */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionFailedError.class)
+  void givesListedEndToNoEarliestMemberSoonAfterFault() {
+    member.resolvePosition(TOPIC, LATEST_TIMESTAMP);
+    injectFault(Fault.COORDINATOR_DRAIN);
+    member.reconnect(KAFKAJS);
+    member.leaveGroup();
+
+    assertThat(startMember().resolvePosition(TOPIC, EARLIEST_TIMESTAMP)).isZero();
+  }
+
+  @Test
+  void givesListedEndToNoLagMonitor() {
+    member.resolvePosition(TOPIC, LATEST_TIMESTAMP);
+    cluster.appendRecords(TOPIC, 0, 3);
+    rejoinGroup();
+    SimulatedKafkaClient admin = cluster.connectKafkaClient(KAFKAJS);
+
+    assertThat(ClassicMember.fetchOffset(admin, TOPIC, 4)).isEqualTo(NO_OFFSET);
+    assertThat(ClassicMember.listOffset(admin, TOPIC, LATEST_TIMESTAMP)).isEqualTo(5);
   }
 
   /** KafkaJS leaves and restarts itself once its retries of a broker are exhausted. */

@@ -4,6 +4,7 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupFetchRequest;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -28,6 +30,7 @@ import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
@@ -415,8 +418,102 @@ class ShardOutageClientsTest {
     stopShard();
 
     cluster.connectKafkaClient().callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+    assertThat(member.sendHeartbeat()).as("after a lag monitor's fetch").isEqualTo(Errors.NONE);
+    member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
 
     assertThat(member.sendHeartbeat()).isEqualTo(expectedError);
+  }
+
+  /** Without the rebalance, the new owner would read none of its topics until the shard returns. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rebalancesForNewOwnerAfterFetchOfAnotherClient(boolean movesCoordinator) {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    ClassicMember member = startMember(JAVA);
+    member.takeRanges(AFFECTED_TOPIC, 1);
+    ClassicMember.fetchOffset(cluster.connectKafkaClient(), AFFECTED_TOPIC, 5);
+    stopShard();
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect(JAVA);
+      cluster.simulator.runFor(Duration.ofSeconds(10));
+    }
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+
+    member.client.callApi(GroupRequests.createOffsetFetch(AFFECTED_TOPIC), 5);
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** The leader also gives the member range 1, whose owner has left. */
+  @Test
+  void leavesOnlyOwnedRangesWithCooperativeMemberInRebalance() {
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(AFFECTED_TOPIC, callback));
+    cluster.createTopic(AFFECTED_TOPIC, 2);
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    var member = new ClassicMember(cluster, JAVA, AFFECTED_TOPIC);
+    member.takeRanges(AFFECTED_TOPIC, 1);
+    ClassicMember.fetchOffset(member.client, AFFECTED_TOPIC, 5);
+    stopShard();
+    var owned = new TopicPartition(AFFECTED_TOPIC, 0);
+    member.subscription =
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(
+                new ConsumerPartitionAssignor.Subscription(
+                    List.of(AFFECTED_TOPIC), null, List.of(owned))));
+
+    assertThat(member.takeRanges(AFFECTED_TOPIC, 2)).containsExactly(owned);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+    restartShard();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(member.takeRanges(AFFECTED_TOPIC, 2)).hasSize(2);
+  }
+
+  /** A retryable refusal would delay its next join, for which the healthy topic's range waits. */
+  @Test
+  void refusesCommitOfRevokingCooperativeMemberFinally() {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    ClassicMember member = startMember(JAVA);
+    stopShard();
+    var owned = List.of(new TopicPartition(AFFECTED_TOPIC, 0), new TopicPartition(healthyTopic, 0));
+    member.subscription =
+        Utils.toArray(
+            ConsumerProtocol.serializeSubscription(
+                new ConsumerPartitionAssignor.Subscription(
+                    List.of(AFFECTED_TOPIC, healthyTopic), null, owned)));
+
+    assertThat(member.takeRanges(AFFECTED_TOPIC, 1)).containsExactly(owned.getFirst());
+
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** The first commit has no earlier one from which the coordinator could know the names. */
+  @Test
+  void commitsHealthyTopicByIdWithoutWaitingForUnavailableShard() {
+    ClassicMember member = startMember(JAVA);
+    var commit = member.createCommit(AFFECTED_TOPIC, 1);
+    commit.setTopics(
+        Stream.of(AFFECTED_TOPIC, healthyTopic)
+            .map(name ->
+                commit
+                    .topics()
+                    .getFirst()
+                    .duplicate()
+                    .setName("")
+                    .setTopicId(TopicUuids.toUuid(cluster.fetchTopic(name).getTopicId())))
+            .toList());
+    stopShard();
+
+    member.client.sendRequest(commit, 10);
+    cluster.simulator.runFor(Duration.ofMillis(200));
+
+    assertThat(member.client.hasResponse()).isTrue();
+    assertThat(((OffsetCommitResponseData) member.client.awaitResponse().orElseThrow()).topics())
+        .map(topic -> Errors.forCode(topic.partitions().getFirst().errorCode()))
+        .containsExactly(Errors.REBALANCE_IN_PROGRESS, Errors.NONE);
   }
 
   @Test
