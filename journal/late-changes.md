@@ -142,5 +142,6 @@ Three brokers on four cores of a loaded host, and three clients that alter one t
 The first guess was that refusals alone sustain the backlog. The last row points to the request history instead: a refused request that falls below its horizon is never admitted,
 and the history is smaller than in 0.3. That cause is inferred, not traced.
 
-The long lease lasted until 600 ms before the call's timeout, for a write that had been refused once. Commit 05b62fb8 has it, and the next change of `SenderCheck` removes it:
-no test needed it, because a refused client moves to another broker, and it let the change of a closed client follow a later one for up to 3 s.
+The long lease lasts until 600 ms before the call's timeout, for a write of a current client that was refused once. Commit 64fb7a1d removed it, because the tests passed without it.
+That was one lucky seed: with seeds 2, 3 and 4, a broker at 150 ms from the shard's leader starved, so it is back. Its cost: if a client closes or crashes during such a repeat,
+its change can follow a later one for up to 3 s.

@@ -52,6 +52,7 @@ record ConfirmingService(MetadataService metadata, LeaderClockReader clocks, Rpc
       Consumer<Result<OperationResult>> callback) {
     fetchConfirmation(
         write,
+        /* isRepeated= */ attemptCount < MAX_ATTEMPT_COUNT,
         timeoutNanos,
         Result.forwardFailure(
             callback,
@@ -93,7 +94,10 @@ record ConfirmingService(MetadataService metadata, LeaderClockReader clocks, Rpc
   }
 
   private void fetchConfirmation(
-      Operation write, long timeoutNanos, Consumer<Result<ChangeConfirmation>> callback) {
+      Operation write,
+      boolean isRepeated,
+      long timeoutNanos,
+      Consumer<Result<ChangeConfirmation>> callback) {
     clocks.readClock(
         Operations.getNameHash(write),
         timeoutNanos,
@@ -102,19 +106,24 @@ record ConfirmingService(MetadataService metadata, LeaderClockReader clocks, Rpc
             times -> {
               long readNanos = call.getChannel().getEnvironment().clock().getNanoTime();
               call.confirmSender(sender ->
-                  callback.accept(sender.map(value -> convertTimes(value, times, readNanos))));
+                  callback.accept(
+                      sender.map(value -> convertTimes(value, isRepeated, times, readNanos))));
             }));
   }
 
-  /** The leader read its clock before {@code readNanos}, so all results are lower bounds. */
+  /**
+   * The leader read its clock before {@code readNanos}, so all results are lower bounds. A write
+   * that was refused gets the longer lease, so that a backlog does not overtake it again.
+   */
   private static ChangeConfirmation convertTimes(
-      SenderCheck.Confirmation sender, ChangeTimes times, long readNanos) {
+      SenderCheck.Confirmation sender, boolean isRepeated, ChangeTimes times, long readNanos) {
     long offsetNanos = times.getNowNanos() - readNanos;
     long awaitedNanos = sender.awaitedNanos() + offsetNanos;
     return ChangeConfirmation.newBuilder()
         .setClockId(times.getClockId())
         .setAwaitedNanos(awaitedNanos)
-        .setLeaseEndNanos(sender.leaseEndNanos() + offsetNanos)
+        .setLeaseEndNanos(
+            (isRepeated ? sender.maxLeaseEndNanos() : sender.leaseEndNanos()) + offsetNanos)
         .setDeadlineNanos(
             Math.min(sender.deadlineNanos() + offsetNanos, awaitedNanos + MAX_VALIDITY_NANOS))
         .build();

@@ -33,9 +33,11 @@ public final class SenderCheck {
    * @param awaitedNanos the call had not returned at this time
    * @param leaseEndNanos the call counts as waiting before this time. Without that lease, frequent
    *     changes would always overtake those of a distant client.
+   * @param maxLeaseEndNanos the call returns before this time only if its client closes or crashes
    * @param deadlineNanos the call does not time out before this time
    */
-  public record Confirmation(long awaitedNanos, long leaseEndNanos, long deadlineNanos) {}
+  public record Confirmation(
+      long awaitedNanos, long leaseEndNanos, long maxLeaseEndNanos, long deadlineNanos) {}
 
   private record Check(RpcCall<?, ?> call, Consumer<Result<Confirmation>> callback) {}
 
@@ -47,6 +49,9 @@ public final class SenderCheck {
 
   /** Unless it reports a shorter timeout, a client waits this long after its last evidence. */
   private static final long MIN_CALL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** After a failed attempt, a client gives up if its backoff would outlast the timeout. */
+  private static final long MAX_EARLY_RETURN_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   /** A client pings after 200 ms of silence, so a ping this close behind a request shows a wait. */
   private static final long BACKLOG_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -171,9 +176,14 @@ public final class SenderCheck {
       long remainingNanos =
           Math.min(answer.getValue().getRemainingNanos(index), MAX_CALL_AGE_NANOS);
       long leaseNanos = Math.min(remainingNanos, nowNanos - sendNanos + MIN_CALL_NANOS);
+      long maxLeaseNanos = Math.max(leaseNanos, remainingNanos - MAX_EARLY_RETURN_NANOS);
       return remainingNanos > nowNanos - sendNanos
           ? Result.ofValue(
-              new Confirmation(sendNanos, sendNanos + leaseNanos, sendNanos + remainingNanos))
+              new Confirmation(
+                  sendNanos,
+                  sendNanos + leaseNanos,
+                  sendNanos + maxLeaseNanos,
+                  sendNanos + remainingNanos))
           : Result.ofFailure(UNCONFIRMED);
     }
     // On a slow network, the first request and a ping both wait for the connection's handshakes.
@@ -183,8 +193,10 @@ public final class SenderCheck {
       return Result.ofFailure(UNCONFIRMED);
     }
     long startNanos = callArrival.startNanos;
+    long leaseEndNanos = startNanos + MIN_CALL_NANOS;
     return Result.ofValue(
-        new Confirmation(startNanos, startNanos + MIN_CALL_NANOS, startNanos + MAX_CALL_AGE_NANOS));
+        new Confirmation(
+            startNanos, leaseEndNanos, leaseEndNanos, startNanos + MAX_CALL_AGE_NANOS));
   }
 
   private long getNanoTime() {
