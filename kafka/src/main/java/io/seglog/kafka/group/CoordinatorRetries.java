@@ -1,6 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
@@ -14,8 +15,11 @@ import java.util.function.Predicate;
  */
 record CoordinatorRetries<R>(
     GroupService groups, Consumer<Consumer<Result<R>>> attempt, Predicate<Result<R>> needsRetry) {
-  /** Covers the detection of a crash, and is below the request timeouts of clients. */
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** Leaves a member with a session timeout of 10 s the time to find its coordinator by itself. */
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Covers the detection of a silent crash. */
+  private static final long LONG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -32,8 +36,16 @@ record CoordinatorRetries<R>(
         || (result.isFailure() && Failures.isOutcomeUnknown(result.getFailure()));
   }
 
+  /** Sends a request of a member with {@code profile}. */
+  void sendRequest(ClientProfile profile, Consumer<Result<R>> callback) {
+    sendRequest(
+        getNanoTime() + (profile.findsCoordinatorOnlyToJoin() ? LONG_TIMEOUT_NANOS : TIMEOUT_NANOS),
+        callback);
+  }
+
+  /** Sends a request that no client would repeat. */
   void sendRequest(Consumer<Result<R>> callback) {
-    sendRequest(getNanoTime() + TIMEOUT_NANOS, callback);
+    sendRequest(getNanoTime() + LONG_TIMEOUT_NANOS, callback);
   }
 
   private void sendRequest(long deadlineNanos, Consumer<Result<R>> callback) {

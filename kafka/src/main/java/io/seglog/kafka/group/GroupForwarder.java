@@ -2,6 +2,7 @@ package io.seglog.kafka.group;
 
 import io.seglog.groups.GroupService;
 import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
@@ -29,7 +30,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
  */
 final class GroupForwarder {
   /** What the coordinator must know of a call, besides its request. */
-  record Origin(ForwardedGroupRequest fields, long lastResponseNanos) {}
+  record Origin(ForwardedGroupRequest fields, ClientProfile profile, long lastResponseNanos) {}
 
   /** Separates a member's commits from its joins, which this broker may order as coordinator. */
   private static final String COMMIT_ID_PREFIX = "\0";
@@ -60,6 +61,7 @@ final class GroupForwarder {
             .setClientHost(call.getConnection().getRemoteAddress().host())
             .setHeapBytes(call.getReservation().getSizeBytes())
             .build(),
+        call.getConnection().getProfile(),
         lastResponseNanos);
   }
 
@@ -87,7 +89,11 @@ final class GroupForwarder {
             (name, part, partCount, done) -> {
               long heapBytes = origin.fields().getHeapBytes() / partCount;
               var fields = origin.fields().toBuilder().setHeapBytes(heapBytes).build();
-              forwardToGroup(new Origin(fields, origin.lastResponseNanos()), name, part, done);
+              forwardToGroup(
+                  new Origin(fields, origin.profile(), origin.lastResponseNanos()),
+                  name,
+                  part,
+                  done);
             })
         .sendRequest(request, callback);
   }
@@ -110,20 +116,22 @@ final class GroupForwarder {
                         done, coordinator -> sendRequest(coordinator, origin, request, done))
                     .accept(findCoordinator(name)),
             result -> needsRetry(request, result))
-        .sendRequest(result -> {
-          if (request instanceof OffsetCommitRequest
-              && result.isSuccess()
-              && result.getValue().errorCounts().keySet().equals(Set.of(Errors.NONE))) {
-            sendTimes.recordSuccessfulCommit(startNanos);
-          }
-          callback.accept(
-              GroupRequests.createResponse(
-                  request,
-                  CoordinatorRetries.isUnanswered(result)
-                      ? Result.ofFailure(
-                          ErrorCode.NOT_COORDINATOR, result.getFailure().getMessage())
-                      : result.map(AbstractResponse::data)));
-        });
+        .sendRequest(
+            origin.profile(),
+            result -> {
+              if (request instanceof OffsetCommitRequest
+                  && result.isSuccess()
+                  && result.getValue().errorCounts().keySet().equals(Set.of(Errors.NONE))) {
+                sendTimes.recordSuccessfulCommit(startNanos);
+              }
+              callback.accept(
+                  GroupRequests.createResponse(
+                      request,
+                      CoordinatorRetries.isUnanswered(result)
+                          ? Result.ofFailure(
+                              ErrorCode.NOT_COORDINATOR, result.getFailure().getMessage())
+                          : result.map(AbstractResponse::data)));
+            });
   }
 
   /** Orders a member's connections to this gateway, which a new coordinator cannot do yet. */

@@ -38,7 +38,7 @@ record HeartbeatHandler(GroupService groups, ClientProfile profile, Runnable con
               groups,
               done -> groups.sendClassicHeartbeat(heartbeat.build(), done),
               CoordinatorRetries::isUnanswered)
-          .sendRequest(respond);
+          .sendRequest(profile, respond);
     }
   }
 

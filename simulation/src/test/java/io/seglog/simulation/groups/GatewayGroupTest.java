@@ -92,6 +92,31 @@ class GatewayGroupTest {
   }
 
   @Test
+  void hidesCrashOfCoordinatorFromKafkaJs() {
+    cluster.getCoordinator().getMachine().killProcess();
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    assertThat(commitOffset(member.client, 2)).isEqualTo(Errors.NONE);
+  }
+
+  /** kafka-python finds its coordinator after the error, and has a session timeout of 10 s. */
+  @Test
+  void refusesHeartbeatOfOtherLibraryBeforeItsSessionEndsIfCoordinatorIsUnreachable() {
+    moveMember(gateway);
+    cluster
+        .simulator
+        .getNetwork()
+        .blockLink(
+            gateway.getMachine().getHostName(),
+            cluster.getCoordinator().getMachine().getHostName());
+    long startNanos = cluster.brokers.getNanoTime();
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+    assertThat(Duration.ofNanos(cluster.brokers.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(7));
+  }
+
+  @Test
   void keepsKafkaJsMemberAtDrainedGateway() {
     cluster.setState(gateway, BrokerState.DRAINING);
 
