@@ -27,21 +27,25 @@ public final class MutantClassLoader extends URLClassLoader {
 
   /** Throws {@link IllegalStateException} if {@code mutation} no longer applies or compiles. */
   public MutantClassLoader(Path repositoryRoot, Mutation mutation) throws IOException {
+    this(repositoryRoot, mutation.getPatch());
+  }
+
+  public MutantClassLoader(Path repositoryRoot, SourcePatch patch) throws IOException {
     super(new URL[0], ClassLoader.getPlatformClassLoader());
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       addURL(Path.of(entry).toUri().toURL());
     }
-    Path sourcePath = repositoryRoot.resolve(mutation.getSourcePath());
+    Path sourcePath = repositoryRoot.resolve(patch.getSourcePath());
     JavaFileObject source =
         SimpleJavaFileObject.forSource(
-            sourcePath.toUri(), mutation.patchSource(Files.readString(sourcePath)));
+            sourcePath.toUri(), patch.patchSource(Files.readString(sourcePath)));
     JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
     var messages = new StringWriter();
     try (var fileManager = new InMemoryOutput(compiler.getStandardFileManager(null, null, null))) {
       if (!compiler
           .getTask(messages, fileManager, null, List.of("-proc:none"), null, List.of(source))
           .call()) {
-        throw new IllegalStateException("mutation=" + mutation + " does not compile: " + messages);
+        throw new IllegalStateException("patch=" + patch + " does not compile: " + messages);
       }
     }
   }

@@ -1,10 +1,5 @@
 package io.seglog.simulation.mutation;
 
-import java.nio.file.Path;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-
 /** A bug, as a replacement of one code fragment in one production class. */
 public enum Mutation {
   ACKNOWLEDGE_BEFORE_FSYNC("storage", "log/LogFileWriter", ", OpenOption.SYNC_WRITES", ""),
@@ -61,38 +56,14 @@ public enum Mutation {
       "lastWriteSequence = replica.appendBatch(batch, context.ticker());"
           + " replica.applyCommitNotice(replica.stored.getEndOffset());");
 
-  private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
-
-  private final String sourcePath;
-  private final String original;
-  private final String replacement;
+  @SuppressWarnings("ImmutableEnumChecker") // A record of strings.
+  private final SourcePatch patch;
 
   Mutation(String module, String classPath, String original, String replacement) {
-    sourcePath = "%s/src/main/java/io/seglog/%s/%s.java".formatted(module, module, classPath);
-    this.original = original;
-    this.replacement = replacement;
+    patch = new SourcePatch(module, classPath, original, replacement);
   }
 
-  /** Returns the path of the patched file, relative to the root of the repository. */
-  Path getSourcePath() {
-    return Path.of(sourcePath);
-  }
-
-  /** Replaces the one occurrence of the original fragment, in which white space is ignored. */
-  String patchSource(String source) {
-    String expression =
-        TOKEN
-            .matcher(original)
-            .results()
-            .map(token -> Pattern.quote(token.group()))
-            .collect(Collectors.joining("\\s*"));
-    Matcher matcher = Pattern.compile(expression).matcher(source);
-    long matchCount = matcher.results().count();
-    if (matchCount != 1) {
-      throw new IllegalStateException(
-          "mutation=%s is out of date: %s contains \"%s\" %d times; expected once"
-              .formatted(this, sourcePath, original, matchCount));
-    }
-    return matcher.replaceFirst(Matcher.quoteReplacement(replacement));
+  SourcePatch getPatch() {
+    return patch;
   }
 }
