@@ -11,6 +11,7 @@ import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.metadata.leader.ShardServer;
+import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.routing.ShardRouter;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.ClientMethods;
@@ -130,6 +131,9 @@ public final class TestBroker {
         membership);
     registerDataMethods(data);
     var shards = new ShardServer(control, wrapMembership(), membership.getPlacement(), settings);
+    shards.setRegisterClient(
+        new RegisterClient(
+            environment, router, shardMap::listShards, identity.getIncarnation(), 0));
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(control, data));
     var address = new Address(machine.getHostName(), PORT);
     try {

@@ -10,6 +10,7 @@ import io.seglog.metadata.admin.MetadataHandler;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.metadata.leader.ShardServer;
+import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.routing.ShardRouter;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
@@ -25,6 +26,7 @@ public record ControlLoop(
     ShardHost shardHost,
     ShardServer shardServer,
     ShardRouter router,
+    RegisterClient registers,
     TopicAdmin topicAdmin,
     GroupService groups) {
 
@@ -54,6 +56,14 @@ public record ControlLoop(
             membership.getShardMap(),
             shardServer);
     var router = new ShardRouter(rpc, membership, membership.getShardMap(), settings);
+    var registers =
+        new RegisterClient(
+            environment,
+            router,
+            membership.getShardMap()::listShards,
+            broker.identity().getIncarnation(),
+            /* loopIndex= */ 0);
+    shardServer.setRegisterClient(registers);
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
     MetadataHandler.register(rpc, topicAdmin, ClientGuard::restrictAdmin, membership);
     var groups =
@@ -67,6 +77,14 @@ public record ControlLoop(
             settings);
     GroupHandler.registerMethods(rpc, groups);
     return new ControlLoop(
-        environment, rpc, membership, shardHost, shardServer, router, topicAdmin, groups);
+        environment,
+        rpc,
+        membership,
+        shardHost,
+        shardServer,
+        router,
+        registers,
+        topicAdmin,
+        groups);
   }
 }

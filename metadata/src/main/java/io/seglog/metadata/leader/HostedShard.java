@@ -115,7 +115,13 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   }
 
   long estimateStateBytes() {
-    return ShardCapacity.estimateStateBytes(state.getTopics()) + state.getOffsetBytes();
+    return ShardCapacity.estimateStateBytes(state.getTopics())
+        + state.getOffsetBytes()
+        + state.getRegisters().getSizeBytes();
+  }
+
+  long estimateSnapshotBytes() {
+    return state.getTopics().getRangeMemory().getTotalBytes() + state.getRegisters().getSizeBytes();
   }
 
   long getHistoryBytes() {

@@ -3,6 +3,7 @@ package io.seglog.metadata.leader;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.state.RequestHistory;
 import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.message.RegisterLimits;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.memory.MemoryTree;
@@ -20,6 +21,9 @@ final class ShardCapacity {
   private static final int OFFSET_SHARE_DIVISOR = 2;
 
   private static final int RESERVE_DIVISOR = 16;
+
+  /** Registers may add this fraction of a shard's share. */
+  private static final int REGISTER_SHARE_DIVISOR = 4;
 
   private final MemoryTree memory;
   private final long stateBytes;
@@ -82,6 +86,15 @@ final class ShardCapacity {
   long computeReservedRangeCount() {
     return Math.ceilDiv(
         Math.min(computeShareBytes() / RANGE_SIZE_BYTES, maxRangeCount), RESERVE_DIVISOR);
+  }
+
+  /** The last eighth is a reserve for existing keys. */
+  RegisterLimits computeRegisterLimits(boolean isVoterAtLimit) {
+    long maxBytes = computeShareBytes() / REGISTER_SHARE_DIVISOR;
+    return RegisterLimits.newBuilder()
+        .setNewKeyBytes(isVoterAtLimit ? 0 : maxBytes / 8 * 7)
+        .setExistingKeyBytes(maxBytes)
+        .build();
   }
 
   long computeMaxOffsetBytes() {

@@ -6,6 +6,7 @@ import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.health.ReplicaClassifier;
+import io.seglog.metadata.register.RegisterClient;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.runtime.Cancellable;
@@ -17,6 +18,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The collaborators and limits that all shards of one broker share. */
 record ShardContext(
@@ -28,6 +30,7 @@ record ShardContext(
     EncodedTopicCache encodedTopics,
     long maxQueueBytes,
     ShardCapacity capacity,
+    Supplier<RegisterClient> registers,
     Executor guard) {
   private static final long REPLICA_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -36,7 +39,8 @@ record ShardContext(
       Membership membership,
       Placement placement,
       Settings settings,
-      ShardCapacity capacity) {
+      ShardCapacity capacity,
+      Supplier<RegisterClient> registers) {
     this(
         rpc,
         new BrokerRelay(rpc, membership),
@@ -47,6 +51,7 @@ record ShardContext(
             rpc.getEnvironment(), settings.getValue(MetadataSettings.CACHE_BYTES)),
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         capacity,
+        registers,
         Runnable::run);
   }
 
@@ -61,6 +66,7 @@ record ShardContext(
         encodedTopics,
         maxQueueBytes,
         capacity,
+        registers,
         shardGuard);
   }
 

@@ -1,5 +1,7 @@
 package io.seglog.metadata.leader;
 
+import io.seglog.metadata.hosting.FoundingTerms;
+import io.seglog.metadata.register.RegisterMaintenance;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
@@ -12,6 +14,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.DeleteReplicasRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Cancellable;
 import java.util.concurrent.TimeUnit;
 
@@ -33,10 +36,15 @@ final class ShardMaintenance implements ShardListener {
   private final CompactionPlanner compactionPlanner;
   private final GroupStateExpirer groupStateExpirer;
   private final OrphanedGroupScanner orphanScanner;
+  private final RegisterMaintenance registerMaintenance;
   private final Cancellable timer;
 
   ShardMaintenance(
-      ShardContext context, ShardState state, CommandProposer proposer, RangeBudget budget) {
+      ShardContext context,
+      ShardInfo shard,
+      ShardState state,
+      CommandProposer proposer,
+      RangeBudget budget) {
     changeNotifier = new RangeChangeNotifier(context);
     deletionNotices =
         ReplicaBatcher.ofNotices(
@@ -58,6 +66,14 @@ final class ShardMaintenance implements ShardListener {
     compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());
     orphanScanner = new OrphanedGroupScanner(context, state.getGroupStates());
     groupStateExpirer = new GroupStateExpirer(state.getGroupStates(), proposer);
+    registerMaintenance =
+        new RegisterMaintenance(
+            context.registers().get(),
+            new RegisterMaintenance.LocalShard(
+                shard.getShardId(),
+                FoundingTerms.getFoundingTerm(shard.getTerm()),
+                state.getRegisters(),
+                proposer::proposeRegisterOperation));
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
       if (topic.isDeleting()) {
@@ -143,5 +159,6 @@ final class ShardMaintenance implements ShardListener {
     compactionPlanner.runTick();
     orphanScanner.runTick();
     groupStateExpirer.runTick(TICK_NANOS);
+    registerMaintenance.runTick();
   }
 }

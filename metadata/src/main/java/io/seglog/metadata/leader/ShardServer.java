@@ -1,10 +1,13 @@
 package io.seglog.metadata.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
 import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Result;
@@ -22,11 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the broker's shard replicas, and dispatches shard requests to them. */
 public final class ShardServer implements ShardApplication.Factory<List<Result<Reply>>> {
   private final ShardContext context;
   private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
+  private @Nullable RegisterClient registers;
 
   public ShardServer(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
     MemoryTree memory = rpc.getEnvironment().memory();
@@ -36,7 +41,8 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             membership,
             placement,
             settings,
-            new ShardCapacity(settings, memory, shardsById::size));
+            new ShardCapacity(settings, memory, shardsById::size),
+            () -> requireNonNull(registers));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
     rpc.registerMethod(
         Operations.READ_REPLICA_TOPIC,
@@ -46,12 +52,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
         MemoryKind.HISTORIES,
         () -> shardsById.values().stream().mapToLong(HostedShard::getHistoryBytes).sum());
     // Snapshots are encoded one at a time. Encoding shrinks topics, but hardly the ranges'
-    // contents.
+    // contents and the registers.
     memory.addSource(
         MemoryKind.SNAPSHOT_RESERVE,
         () ->
             shardsById.values().stream()
-                .mapToLong(shard -> shard.getTopics().getRangeMemory().getTotalBytes())
+                .mapToLong(HostedShard::estimateSnapshotBytes)
                 .max()
                 .orElse(0));
     rpc.getEnvironment()
@@ -71,6 +77,11 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     membership.addConfirmedChangeListener(
         context.getEventLoop(),
         () -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));
+  }
+
+  /** Gives the leaders their proposer. Call it in the task that creates this server. */
+  public void setRegisterClient(RegisterClient client) {
+    registers = client;
   }
 
   @Override

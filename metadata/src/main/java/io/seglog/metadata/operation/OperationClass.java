@@ -11,6 +11,8 @@ public enum OperationClass {
   RANGE_READ(false, 16),
   TOPIC_CHANGE(true, 4),
   LOOKUP(false, 4),
+  REGISTER_CHANGE(true, 4),
+  REGISTER_READ(false, 4),
   OFFSET_CHANGE(true, 1),
   REPLICA_CHANGE(true, 1),
   SCAN(false, 1);
@@ -27,6 +29,7 @@ public enum OperationClass {
     return switch (operation.getKindCase()) {
       case SEAL_AND_OPEN -> SEAL;
       case GET_RANGE -> RANGE_READ;
+      case REGISTER -> Registers.classifyOperation(operation.getRegister());
       case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE, RESUME_CLEANUP -> TOPIC_CHANGE;
       case LOOKUP_TOPIC,
           CHECK_CHANGE,

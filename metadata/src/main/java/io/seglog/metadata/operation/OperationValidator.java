@@ -13,6 +13,8 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RegisterKey;
+import io.seglog.protocol.message.RegisterOperation;
 import io.seglog.protocol.message.SealAndOpen;
 import java.util.List;
 import java.util.Set;
@@ -52,6 +54,7 @@ public final class OperationValidator {
       case WRITE_GROUP_STATE -> validateGroup(operation.getWriteGroupState().getKey().getGroup());
       case READ_GROUP_STATE ->
           checkNonNegative("offset_bytes", operation.getReadGroupState().getOffsetBytes());
+      case REGISTER -> validateRegister(operation.getRegister());
       case KIND_NOT_SET ->
           Failures.create(
               ErrorCode.UNSUPPORTED, "operation kind is absent or unknown to this broker");
@@ -80,6 +83,31 @@ public final class OperationValidator {
       }
     }
     return null;
+  }
+
+  /** Returns why {@code key} is illegal, or null if it is legal. */
+  public static @Nullable Failure validateRegisterKey(RegisterKey key) {
+    return findFirstFailure(
+        checkNonNegative("register namespace", key.getNamespace()),
+        checkNonNegative("register hash", key.getHash()),
+        checkBounds(
+            "register name sizeBytes", key.getNameBytes().size(), 0, Registers.MAX_NAME_BYTES));
+  }
+
+  private static @Nullable Failure validateRegister(RegisterOperation operation) {
+    return switch (operation.getKindCase()) {
+      case SCAN -> checkBounds("limit", operation.getScan().getLimit(), 1, Registers.MAX_PAGE_SIZE);
+      case KIND_NOT_SET ->
+          Failures.create(ErrorCode.UNSUPPORTED, "register operation kind is absent or unknown");
+      default ->
+          findFirstFailure(
+              validateRegisterKey(operation.getKey()),
+              checkBounds(
+                  "register value sizeBytes",
+                  operation.getAccept().getData().size(),
+                  0,
+                  Registers.MAX_VALUE_BYTES));
+    };
   }
 
   private static @Nullable Failure validateCreate(CreateTopic create) {

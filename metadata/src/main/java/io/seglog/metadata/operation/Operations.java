@@ -55,6 +55,7 @@ public final class Operations {
       case LIST_GROUP_TOPICS -> OptionalInt.of(operation.getListGroupTopics().getShardId());
       case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
       case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
+      case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
       case RESUME_CLEANUP -> OptionalInt.of(operation.getResumeCleanup().getShardId());
       default -> OptionalInt.empty();
     };
@@ -90,6 +91,7 @@ public final class Operations {
           LIST_REPLICAS,
           GET_SHARD_HEALTH,
           RESUME_CLEANUP,
+          REGISTER,
           KIND_NOT_SET ->
           0;
     };

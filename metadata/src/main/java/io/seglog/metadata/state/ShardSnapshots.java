@@ -6,6 +6,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import io.seglog.protocol.ChunkedOutputStream;
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.RegisterEntry;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.GroupStateRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
@@ -53,6 +54,7 @@ public final class ShardSnapshots {
       records.add(() -> record);
     }
     state.getGroupStates().captureEntries().forEach(record -> records.add(() -> record));
+    state.getRegisters().listEntries().forEach(entry -> records.add(() -> entry));
     return () -> encodeRecords(records);
   }
 
@@ -105,6 +107,9 @@ public final class ShardSnapshots {
     }
     for (int index = 0; index < header.getGroupStateCount(); index++) {
       state.getGroupStates().addEntry(GroupStateRecord.parseFrom(input.readByteArray()));
+    }
+    for (int index = 0; index < header.getRegisters().getEntryCount(); index++) {
+      state.getRegisters().putEntry(RegisterEntry.parseFrom(input.readByteArray()));
     }
     return state;
   }

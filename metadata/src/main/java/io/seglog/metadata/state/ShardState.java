@@ -17,6 +17,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.RegisterLimits;
 import io.seglog.protocol.message.ReplicaStatus;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.SealAndOpen;
@@ -58,6 +59,7 @@ public final class ShardState {
   private final GroupStateTable groupStates;
   private final TopicCommands topicCommands;
   private final SealTimes sealTimes;
+  private RegisterTable registers;
   private ShardGeneration generation;
 
   public ShardState(int shardId) {
@@ -69,6 +71,7 @@ public final class ShardState {
     generation = record.getGeneration();
     offsets = new OffsetTable(record);
     groupStates = new GroupStateTable(record);
+    registers = new RegisterTable(shardId, record.getRegisters());
     sealTimes = new SealTimes(topics, record.getPassedTimeMillis());
     topicCommands = new TopicCommands(topics, offsets, record);
   }
@@ -89,6 +92,7 @@ public final class ShardState {
   /** Raises every epoch that outlives its topic or group above those of the lost log. */
   void startGeneration(ShardGeneration newGeneration, long groupEpochIncrement) {
     generation = newGeneration;
+    registers = registers.createRecoveredTable(generation.getNumber());
     topics.raiseEpochFloors(generation.getFirstEpoch());
     offsets.raiseEpochs(groupEpochIncrement);
     groupStates.removeEntries(groupStates.getLastWrite() + groupEpochIncrement);
@@ -104,6 +108,10 @@ public final class ShardState {
 
   public SealTimes getSealTimes() {
     return sealTimes;
+  }
+
+  public RegisterTable getRegisters() {
+    return registers;
   }
 
   public GroupStateTable getGroupStates() {
@@ -198,6 +206,11 @@ public final class ShardState {
                 .flatMap(_ -> offsets.resolveEntry(writer))
                 .map(_ -> builder);
           }
+          case REGISTER ->
+              Result.ofValue(
+                  builder.setRegister(
+                      registers.executeOperation(
+                          operation.getRegister(), RegisterLimits.getDefaultInstance())));
           case READ_GROUP_STATE ->
               Result.ofValue(
                   builder.setGroupState(groupStates.readPage(operation.getReadGroupState())));
@@ -238,6 +251,7 @@ public final class ShardState {
     topics.writeTo(record);
     offsets.writeTo(record);
     groupStates.writeTo(record);
+    registers.writeTo(record);
     return topicCommands.captureHistories(record);
   }
 
@@ -334,6 +348,7 @@ public final class ShardState {
         offsets.getMarkers().removeGroup(operation.getDeleteResetMarkers().getGroup());
         yield Reply.EMPTY;
       }
+      case REGISTER -> registers.applyCommand(command);
       case DELETE_GROUP_OFFSETS -> offsets.deleteOffsets(operation.getDeleteGroupOffsets());
       default ->
           throw new MalformedDataException("kind=" + operation.getKindCase() + " is not a write");

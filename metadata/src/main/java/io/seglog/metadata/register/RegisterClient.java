@@ -1,0 +1,208 @@
+package io.seglog.metadata.register;
+
+import com.google.protobuf.ByteString;
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.operation.Registers;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.RegisterKey;
+import io.seglog.protocol.message.RegisterOperation;
+import io.seglog.protocol.message.RegisterReply;
+import io.seglog.protocol.message.ScanRegisters;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.Environment;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Linearizable values that stay available while any one shard is down. Each callback runs exactly
+ * once, never inline. A failure has one of these codes:
+ *
+ * <ul>
+ *   <li>{@code TIMEOUT}: no quorum was reached in time;
+ *   <li>{@code STORAGE_QUOTA_EXCEEDED}: the acceptors are full;
+ *   <li>{@code DATA_DAMAGED}: a quorum of acceptors has lost its data; see {@link #acceptLoss};
+ *   <li>{@code INVALID_REQUEST}: the key or the value exceeds its limit;
+ *   <li>{@code OVERLOADED} or {@code SHARD_UNAVAILABLE}: the operation was not started.
+ * </ul>
+ *
+ * <p>A failed update whose function was called can still take effect.
+ */
+public final class RegisterClient {
+  private static final int MAX_PENDING_COUNT = 16_384;
+
+  private final Environment environment;
+  private final Proposer proposer;
+  private final AcceptorMap acceptorMap;
+  private final ValueCache cache = new ValueCache();
+  private final Map<RegisterKey, UpdateQueue> queuesByKey = new TreeMap<>(Registers.KEY_ORDER);
+  private int pendingCount;
+
+  /**
+   * No two clients may share both {@code incarnation} and {@code loopIndex}. {@code shards} returns
+   * all shards in id order, or none until all are known.
+   */
+  public RegisterClient(
+      Environment environment,
+      MetadataService metadata,
+      Supplier<List<ShardInfo>> shards,
+      long incarnation,
+      int loopIndex) {
+    this.environment = environment;
+    proposer =
+        new Proposer(
+            environment,
+            metadata,
+            new BallotGenerator(environment.clock(), incarnation, loopIndex));
+    acceptorMap = new AcceptorMap(shards);
+  }
+
+  /** Replaces or deletes the value. It takes one round if this client wrote the previous one. */
+  public <R> void updateValue(
+      RegisterKey key,
+      RegisterFunction<R> function,
+      long timeoutNanos,
+      Consumer<Result<R>> callback) {
+    admitOperation(
+        key,
+        callback,
+        (acceptors, done) ->
+            getQueue(acceptors, key)
+                .addUpdate(function, /* usesReserve= */ false, timeoutNanos, done));
+  }
+
+  /** Returns the value, or nothing if it is absent. It usually writes nothing. */
+  public void readValue(
+      RegisterKey key, long timeoutNanos, Consumer<Result<Optional<ByteString>>> callback) {
+    admitOperation(
+        key,
+        callback,
+        (acceptors, done) ->
+            Retries.runAttempts(
+                environment,
+                timeoutNanos,
+                attemptDone ->
+                    proposer.readValue(
+                        acceptors,
+                        key,
+                        result -> {
+                          if (result.hasErrorCode(QuorumCall.PREEMPTED)) {
+                            rewriteValue(acceptors, key, timeoutNanos, attemptDone);
+                          } else {
+                            attemptDone.accept(result.map(Proposer::getData));
+                          }
+                        }),
+                done));
+  }
+
+  /**
+   * Returns the next page of {@code scan}. The pages list every key that has a value throughout the
+   * scan, and may list absent ones. Only {@link #readValue} tells them apart.
+   */
+  public void scanKeys(
+      RegisterScan scan,
+      int limit,
+      long timeoutNanos,
+      Consumer<Result<RegisterScan.Page>> callback) {
+    ScanRegisters request =
+        ScanRegisters.newBuilder()
+            .setLastNamespace(scan.firstKey().getNamespace())
+            .setLastHash(scan.lastHash())
+            .setLimit(Math.clamp(limit, 1, Registers.MAX_PAGE_SIZE))
+            .build();
+    // The successor of a key may exceed the limit on names.
+    admitOperation(
+        scan.firstKey().toBuilder().clearName().build(),
+        callback,
+        (acceptors, done) ->
+            Retries.<Proposer.Page>runAttempts(
+                environment,
+                timeoutNanos,
+                attemptDone -> proposer.scanPage(acceptors, scan.firstKey(), request, attemptDone),
+                result ->
+                    done.accept(
+                        result.map(page ->
+                            scan.createPage(
+                                page.keys(),
+                                page.nextKey(),
+                                acceptorMap.getLastHash(acceptors.interval()))))));
+  }
+
+  /**
+   * Applies an operator's decision (rule 14): the recovered shard is rebuilt from the acceptors
+   * that kept their data, so registers may revert to an earlier value or vanish.
+   */
+  public void acceptLoss(int shardId, int generationNumber, Consumer<Result<Empty>> callback) {
+    proposer.callAcceptor(
+        RegisterOperation.newBuilder().setShardId(shardId).setAcceptLoss(generationNumber),
+        result ->
+            callback.accept(
+                result.flatMap(reply ->
+                    reply.getStatus() == RegisterReply.Status.GRANTED
+                        ? Result.DONE
+                        : Result.ofFailure(
+                            ErrorCode.STALE_EPOCH,
+                            "generationNumber=%d is not the current one of shardId=%d"
+                                .formatted(generationNumber, shardId)))));
+  }
+
+  Proposer getProposer() {
+    return proposer;
+  }
+
+  AcceptorMap getAcceptorMap() {
+    return acceptorMap;
+  }
+
+  /** Runs an identity update of a key that some acceptor stores. */
+  void rewriteValue(
+      Acceptors acceptors,
+      RegisterKey key,
+      long timeoutNanos,
+      Consumer<Result<Optional<ByteString>>> callback) {
+    getQueue(acceptors, key)
+        .addUpdate(RegisterFunction.IDENTITY, /* usesReserve= */ true, timeoutNanos, callback);
+  }
+
+  private <T> void admitOperation(
+      RegisterKey key,
+      Consumer<Result<T>> callback,
+      BiConsumer<Acceptors, Consumer<Result<T>>> operation) {
+    Result<Acceptors> acceptors =
+        Result.fromRefusal(
+                pendingCount < MAX_PENDING_COUNT
+                    ? OperationValidator.validateRegisterKey(key)
+                    : Failures.createOverloaded(
+                        "pending register operations have reached the limit of "
+                            + MAX_PENDING_COUNT,
+                        Operations.OVERLOAD_RETRY_DELAY_MILLIS))
+            .flatMap(_ -> acceptorMap.findAcceptors(key.getHash()));
+    if (acceptors.isFailure()) {
+      environment
+          .eventLoop()
+          .execute(() -> callback.accept(Result.ofFailure(acceptors.getFailure())));
+      return;
+    }
+    pendingCount++;
+    operation.accept(
+        acceptors.getValue(),
+        result -> {
+          pendingCount--;
+          callback.accept(result);
+        });
+  }
+
+  private UpdateQueue getQueue(Acceptors acceptors, RegisterKey key) {
+    return queuesByKey.computeIfAbsent(
+        key, _ -> new UpdateQueue(proposer, acceptors, key, cache, () -> queuesByKey.remove(key)));
+  }
+}

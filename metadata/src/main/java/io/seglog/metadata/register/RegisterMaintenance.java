@@ -1,0 +1,121 @@
+package io.seglog.metadata.register;
+
+import io.seglog.metadata.state.RegisterTable;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Ballot;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.RegisterOperation;
+import io.seglog.protocol.message.RegisterReply;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The register work of a shard's leader during one term. It has no timer, and sends nothing unless
+ * an entry lacks a value or an interval awaits its rebuild.
+ */
+public final class RegisterMaintenance {
+  private static final Logger LOG = LoggerFactory.getLogger(RegisterMaintenance.class);
+
+  /** Only an operator, or a peer whose own rebuild was about to finish, ends a loss. */
+  private static final int MAX_LOSS_RETRY_TICK_COUNT = 64;
+
+  /** Twelve days of a ballot counter, which exceeds the error of any plausible clock. */
+  private static final long LOST_BALLOT_MARGIN = 1L << 40;
+
+  /**
+   * The shard that the local broker leads.
+   *
+   * @param log proposes an operation to this replica's log, never to another generation's
+   */
+  public record LocalShard(
+      int shardId,
+      long foundingTerm,
+      RegisterTable table,
+      BiConsumer<RegisterOperation, Consumer<Result<RegisterReply>>> log) {}
+
+  private final class Rebuild {
+    final Acceptors acceptors;
+    boolean isRunning;
+    int lossRetryTickCount = 1;
+    int remainingTickCount;
+    ErrorCode loggedCode = ErrorCode.ERROR_CODE_UNSPECIFIED;
+
+    Rebuild(Acceptors acceptors) {
+      this.acceptors = acceptors;
+    }
+
+    void runTick() {
+      if (!isRunning
+          && shard.table().isRebuilding(acceptors.interval())
+          && (--remainingTickCount <= 0 || shard.table().acceptsLoss())) {
+        isRunning = true;
+        new IntervalRebuilder(
+                client.getProposer(),
+                shard,
+                acceptors,
+                RegisterMaintenance.this::getLossFloor,
+                this::handleResult)
+            .startRebuild();
+      }
+    }
+
+    void handleResult(Result<Empty> result) {
+      isRunning = false;
+      remainingTickCount = 0;
+      if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
+        remainingTickCount = lossRetryTickCount;
+        lossRetryTickCount = Math.min(2 * lossRetryTickCount, MAX_LOSS_RETRY_TICK_COUNT);
+      }
+      if (result.isFailure() && result.getFailure().getCode() != loggedCode) {
+        loggedCode = result.getFailure().getCode();
+        LOG.warn(
+            "Shard {} cannot rebuild the registers of interval {} yet: {}",
+            shard.shardId(),
+            acceptors.interval(),
+            result);
+      }
+    }
+  }
+
+  private final RegisterClient client;
+  private final LocalShard shard;
+  private final RegisterCleaner cleaner;
+  private List<Rebuild> rebuilds = List.of();
+  private @Nullable Ballot lossFloor;
+
+  public RegisterMaintenance(RegisterClient client, LocalShard shard) {
+    this.client = client;
+    this.shard = shard;
+    cleaner = new RegisterCleaner(client, shard.table());
+  }
+
+  /** Call it once a second. */
+  public void runTick() {
+    if (rebuilds.isEmpty() && shard.table().getGenerationNumber() > 0) {
+      rebuilds =
+          client.getAcceptorMap().listIntervals(shard.shardId()).stream()
+              .map(Rebuild::new)
+              .toList();
+    }
+    rebuilds.forEach(Rebuild::runTick);
+    cleaner.runTick();
+  }
+
+  /** Exceeds the ballots that only the lost acceptors knew, with which proposers skip a Prepare. */
+  private Ballot getLossFloor() {
+    if (lossFloor == null) {
+      BallotGenerator ballots = client.getProposer().ballots();
+      long counter =
+          ballots.generateBallot().getCounter()
+              + LOST_BALLOT_MARGIN * shard.table().getGenerationNumber();
+      lossFloor = Ballot.newBuilder().setCounter(counter).build();
+      ballots.observeBallot(lossFloor);
+    }
+    return lossFloor;
+  }
+}

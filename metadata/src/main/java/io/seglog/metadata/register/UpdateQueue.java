@@ -1,0 +1,160 @@
+package io.seglog.metadata.register;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.seglog.metadata.operation.Registers;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RegisterKey;
+import io.seglog.protocol.message.RegisterValue;
+import io.seglog.runtime.Cancellable;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One proposer's updates of one key. Each round applies all waiting functions in their order. */
+final class UpdateQueue {
+  private final class Update<R> {
+    final RegisterFunction<R> function;
+    final boolean usesReserve;
+    final Consumer<Result<R>> callback;
+    Cancellable timeoutTimer = Cancellable.NONE;
+    @Nullable Result<R> proposedResult;
+
+    Update(RegisterFunction<R> function, boolean usesReserve, Consumer<Result<R>> callback) {
+      this.function = function;
+      this.usesReserve = usesReserve;
+      this.callback = callback;
+    }
+
+    Optional<ByteString> applyFunction(Optional<ByteString> value) {
+      RegisterFunction.Change<R> change = function.computeChange(value);
+      int sizeBytes = change.value().map(ByteString::size).orElse(0);
+      if (sizeBytes > Registers.MAX_VALUE_BYTES) {
+        proposedResult =
+            Result.ofFailure(
+                ErrorCode.INVALID_REQUEST,
+                "register value sizeBytes=%d must be at most %d"
+                    .formatted(sizeBytes, Registers.MAX_VALUE_BYTES));
+        return value;
+      }
+      proposedResult = Result.ofValue(change.result());
+      return change.value();
+    }
+
+    /** A null {@code failure} means that the proposed value is chosen. */
+    void completeUpdate(@Nullable Failure failure) {
+      if (updates.remove(this)) {
+        timeoutTimer.cancel();
+        callback.accept(
+            failure == null ? requireNonNull(proposedResult) : Result.ofFailure(failure));
+      }
+    }
+  }
+
+  private final Proposer proposer;
+  private final Acceptors acceptors;
+  private final RegisterKey key;
+  private final ValueCache cache;
+  private final Runnable idleListener;
+  private final Set<Update<?>> updates = new LinkedHashSet<>();
+  private @Nullable Failure lastFailure;
+  private int retryCount;
+
+  /** Starts in a later task, and ends with {@code idleListener} once no update is left. */
+  UpdateQueue(
+      Proposer proposer,
+      Acceptors acceptors,
+      RegisterKey key,
+      ValueCache cache,
+      Runnable idleListener) {
+    this.proposer = proposer;
+    this.acceptors = acceptors;
+    this.key = key;
+    this.cache = cache;
+    this.idleListener = idleListener;
+    proposer.environment().eventLoop().execute(this::startRound);
+  }
+
+  <R> void addUpdate(
+      RegisterFunction<R> function,
+      boolean usesReserve,
+      long timeoutNanos,
+      Consumer<Result<R>> callback) {
+    var update = new Update<>(function, usesReserve, callback);
+    updates.add(update);
+    update.timeoutTimer =
+        proposer
+            .environment()
+            .eventLoop()
+            .schedule(
+                timeoutNanos, () -> update.completeUpdate(Retries.createTimeout(lastFailure)));
+  }
+
+  private void startRound() {
+    if (updates.isEmpty()) {
+      idleListener.run();
+      return;
+    }
+    RegisterValue cached = cache.takeValue(key);
+    if (cached != null) {
+      proposeValue(cached, /* isCached= */ true);
+      return;
+    }
+    List<Update<?>> batch = List.copyOf(updates);
+    proposer.prepareBallot(
+        acceptors,
+        key,
+        batch.stream().anyMatch(update -> update.usesReserve),
+        result -> {
+          if (result.isSuccess()) {
+            proposeValue(result.getValue(), /* isCached= */ false);
+          } else {
+            handleFailure(batch, result.getFailure());
+          }
+        });
+  }
+
+  private void proposeValue(RegisterValue previous, boolean isCached) {
+    List<Update<?>> batch = List.copyOf(updates);
+    Optional<ByteString> data = Proposer.getData(previous);
+    for (Update<?> update : batch) {
+      data = update.applyFunction(data);
+    }
+    RegisterValue value = Proposer.createNextValue(previous, data);
+    proposer.acceptValue(
+        acceptors,
+        key,
+        value,
+        /* usesReserve= */ previous.hasData() || !value.hasData(),
+        result -> {
+          if (result.isSuccess()) {
+            cache.addValue(key, value);
+            retryCount = 0;
+            lastFailure = null;
+            batch.forEach(update -> update.completeUpdate(null));
+            startRound();
+          } else if (isCached && result.hasErrorCode(QuorumCall.PREEMPTED)) {
+            // The other proposer may have finished long ago.
+            startRound();
+          } else {
+            handleFailure(batch, result.getFailure());
+          }
+        });
+  }
+
+  private void handleFailure(List<Update<?>> batch, Failure failure) {
+    lastFailure = failure;
+    if (Retries.isRetryable(failure)) {
+      Retries.scheduleRetry(proposer.environment(), retryCount++, this::startRound);
+    } else {
+      batch.forEach(update -> update.completeUpdate(failure));
+      startRound();
+    }
+  }
+}
