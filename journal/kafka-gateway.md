@@ -75,6 +75,10 @@ The cost: a KafkaJS member keeps heartbeating to the stopped broker, and reads n
 `bin/check-group-moves` then showed 5 rebalances of sarama 1.22 in a rolling restart. A former coordinator now forwards its commits, so the member stayed there after its group had moved. That broker held no group,
 and exited at once, without the two commit intervals that sarama needs to move. A forwarded commit now starts the same wait.
 
+A second run shared its four cores with two other clusters, and appends took up to 5.9 s. Seven results were outside their limits, and kafka-python rebalanced in the decommission. I did not establish that cause,
+but its heartbeat could be repeated for as long as its session timeout, so only KafkaJS now gets 10 s. A third run, alone, had no result outside its limits, with kafka-python 2.3, aiokafka 0.10 and sarama 1.22.
+The first two also showed 1 to 11 repeated records of kafka-python's iterator when its gateway changed. kafka-go, franz-go and a current sarama were not run.
+
 A gateway also makes its clients depend on links that direct clients never use. Relaying through a third broker would need its own path for appends, watches and group requests. Instead, a gateway
 that cannot reach a live broker says so in gossip, and sheds its clients as in a drain. If nobody reaches one broker, all others would do so in turn, hence the limit of two thirds.
 
