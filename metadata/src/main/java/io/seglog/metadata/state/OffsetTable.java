@@ -66,9 +66,11 @@ final class OffsetTable {
   private long entryBytes;
   private long startBytes;
   private long encodingBytes;
+  private boolean hasStartPositions;
 
   OffsetTable(ShardRecord record) {
     lastEpoch = record.getLastGroupEpoch();
+    hasStartPositions = record.getHasStartPositions();
     markers = new ResetMarkers(record.getResetMarkersList());
   }
 
@@ -83,8 +85,31 @@ final class OffsetTable {
   void writeTo(ShardRecord.Builder record) {
     record
         .setLastGroupEpoch(lastEpoch)
+        .setHasStartPositions(hasStartPositions)
         .setGroupCount(entriesInGroupOrder.size())
         .addAllResetMarkers(markers.listRecords());
+  }
+
+  /**
+   * Before the first batch with start positions, stores the empty ranges of each entry with
+   * members. These must join again after the upgrade, and an append may precede their join.
+   */
+  void upgradeEntries(TopicTable topics, CommandContext context) {
+    if (hasStartPositions || context.version() < START_COMMAND_VERSION) {
+      return;
+    }
+    hasStartPositions = true;
+    StartChange change =
+        StartChange.newBuilder().setHasKafkaReaders(true).setObservesEmptyRanges(true).build();
+    for (GroupEntry entry : listEntries()) {
+      Result<Topic> topic = topics.resolveTopic(entry.getAdvance().getKey().getTopicId());
+      if (entry.hasMembers() && topic.isSuccess()) {
+        long maxStartBytes = computeMaxStartBytes(entry, 0, context);
+        countEntry(entry, -1);
+        entry.getStarts().applyChange(topic.getValue(), entry, change, maxStartBytes);
+        countEntry(entry, 1);
+      }
+    }
   }
 
   /** Supersedes the epoch of every entry, and the next {@code skippedCount} epochs. */
@@ -294,11 +319,7 @@ final class OffsetTable {
       CommitOffsets commit,
       long growthBytes,
       CommandContext context) {
-    long freeBytes =
-        Math.min(
-            context.maxOffsetBytes() / START_SHARE_DIVISOR - startBytes,
-            context.maxOffsetBytes() - getSizeBytes() - growthBytes);
-    long maxStartBytes = entry.getStarts().getSizeBytes() + freeBytes;
+    long maxStartBytes = computeMaxStartBytes(entry, growthBytes, context);
     String group = entry.getAdvance().getKey().getGroup();
     countEntry(entry, -1);
     if (context.version() >= START_COMMAND_VERSION && entry.getOffsetCount() == 0) {
@@ -319,6 +340,14 @@ final class OffsetTable {
     }
     countEntry(entry, 1);
     indexTombstone(entry);
+  }
+
+  /** Returns the limit for the starts of {@code entry}, whose offsets need {@code growthBytes}. */
+  private long computeMaxStartBytes(GroupEntry entry, long growthBytes, CommandContext context) {
+    return entry.getStarts().getSizeBytes()
+        + Math.min(
+            context.maxOffsetBytes() / START_SHARE_DIVISOR - startBytes,
+            context.maxOffsetBytes() - getSizeBytes() - growthBytes);
   }
 
   private GroupStarts describeStarts(Topic topic, GroupEntry entry) {

@@ -142,6 +142,7 @@ public final class ShardState {
             generation,
             listener);
     sealTimes.recordBatch(batch, context);
+    offsets.upgradeEntries(topics, context);
     offsets.getMarkers().removeExpiredMarkers(context.earliestMillis());
     var results = new ArrayList<Result<Reply>>(batch.getCommandsCount());
     batch.getCommandsList().forEach(command -> results.add(applyCommand(command, context)));
