@@ -83,3 +83,43 @@ With 1.2 GB per broker of 0.3, killed, the start took 6.2 s, and a broker's proc
 | `TopicAdminTest`'s invalid config | An unknown policy; `compact` was refused only beside 0.1 |
 | `DisseminationTest`'s mutated datagrams | They carry the initialization id 1, because a new broker now ignores the id 0 |
 | `CommandVersionTest`, `KafkaMixedReleaseTest`, `AssessorSelectionTest`, `check-group-moves --upgrade-from`, and one case each of `KafkaJsProducerTest`, `KafkaProducerTest`, `KafkaRenumberingTest`, `RetriedBatchMemoryTest`, `ShardLeaderTest`, `ShardFailoverTest`, `CompactionCommandsTest`, `DeduplicationTest` and `FullFollowerRecoveryTest` | Deleted with the code for mixed clusters |
+
+## A model-run check
+
+### `latest` members skipped records
+
+Three librdkafka groups with default settings (eager, cooperative and static) read two idle topics of four ranges, one empty and one with an earlier record in each range.
+The producer began during the outage, with 10 records/s per range. The table has the most that a group skipped in one range, from one run each.
+
+| From | Empty ranges | Ranges with an earlier record |
+|---|---|---|
+| 0.3, before the fix | 129 | 129 |
+| 0.3 | 0 | 93 |
+| 0.2 | 0 | 146 |
+| 0.1 | 0 | 128 |
+
+| Option | Assessment |
+|---|---|
+| **Before its first batch of version 5, a shard stores the empty ranges of each entry with `has_members`** | Chosen. That batch precedes every append to such a range, and needs no coordinator. `UpgradedStartsTest` |
+| Import `groups.hints` | Not built. It holds no position and no member of a group with topics, only marks of deleted topics, and may be stale. |
+| Store the end of the other ranges | Not built. An `earliest` member that has not committed yet would skip their records. |
+| Store their first offset | Not built. A `latest` group would process the whole history. |
+| Accept an unknown member's commit until the group has a member | Not built. No stored state tells a current member from a fenced one, and a member whose heartbeat fails first commits nothing. |
+
+**A miss:** a `latest` member still skips records in a range with earlier records and no commit, and all groups still read their uncommitted records again. The upgrade page has the workarounds.
+
+### What held
+
+| Check | Result |
+|---|---|
+| 160,425 batches that the state tests and three simulator tests of 0.3 applied, with versions 1 to 4, replayed by 0.4 | The same outcome for each command. Equal states at all 65,808 comparisons, also when restored from the previous snapshot of 0.3. The random test's changes outside of commands were disabled. |
+| `bin/check-upgrade` with `0.3 --kill`, `0.2 --kill` and `0.1` | Passed |
+| Five brokers of 0.2, two of them upgraded to 0.3 | No record of an idempotent librdkafka producer lost or duplicated, here and in the next two rows |
+| Five brokers of 0.1 or 0.3, of which one never starts again | Appends wait, the status names the broker, and `declare-lost` ends the wait. |
+| Five brokers of 0.1, one disk wiped during the stop | It healed without an operator, after a start of 78 s. |
+| A pause of 3.5 s, twice | `/readyz` failed for 0.2 s. The longest gap between acknowledgements after the pause was 43 ms. |
+
+Two real clusters of 0.1 were not brought together; only the simulator covers that.
+
+Two deleted cases of `ReleaseAdmissionTest` also covered this release, and are back in `BrokerIdentityTest`: a broker that is declared lost while it runs, and one that restarts after its removal.
+The two deleted tests of batches that 0.1 had let overtake have no replacement; see the [open leads](open-leads.md).
