@@ -116,10 +116,9 @@ The producer began during the outage, with 10 records/s per range. The table has
 | `bin/check-upgrade` with `0.3 --kill`, `0.2 --kill` and `0.1` | Passed |
 | Five brokers of 0.2, two of them upgraded to 0.3 | No record of an idempotent librdkafka producer lost or duplicated, here and in the next two rows |
 | Five brokers of 0.1 or 0.3, of which one never starts again | Appends wait, the status names the broker, and `declare-lost` ends the wait. |
-| Five brokers of 0.1, one disk wiped during the stop | It healed without an operator, after a start of 78 s. |
+| Five brokers of 0.1 or 0.3, one disk wiped during the stop | It healed without an operator, after a start of 78 or 71 s. |
 | A pause of 3.5 s, twice | `/readyz` failed for 0.2 s. The longest gap between acknowledgements after the pause was 43 ms. |
-
-Two real clusters of 0.1 were not brought together; only the simulator covers that.
+| Two clusters of 0.1 with one `cluster.id` and one topic name, started as 0.4 with each other's seeds | They stayed apart, each healthy and with its own 200 records. |
 
 Two deleted cases of `ReleaseAdmissionTest` also covered this release, and are back in `BrokerIdentityTest`: a broker that is declared lost while it runs, and one that restarts after its removal.
 The two deleted tests of batches that 0.1 had let overtake have no replacement; see the [open leads](open-leads.md).
