@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.store.GroupShards;
+import io.seglog.membership.Membership;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -57,10 +58,20 @@ record CoordinatorContext(
             .openAccount(MemoryKind.GROUPS, settings.getValue(GroupSettings.MEMORY_BYTES));
     Clock clock = shards.environment().clock();
     var brokerChangeNanos = new AtomicLong(clock.getNanoTime());
-    locator
-        .membership()
-        .addConfirmedChangeListener(
-            shards.environment().eventLoop(), () -> brokerChangeNanos.set(clock.getNanoTime()));
+    Membership membership = locator.membership();
+    var groupShards =
+        new GroupShards(
+            shards.environment(),
+            shards.metadata(),
+            locator.isolation()::listShardIds,
+            () -> membership.getLocalMember().identity().getIncarnation());
+    membership.addConfirmedChangeListener(
+        shards.environment().eventLoop(),
+        () -> {
+          brokerChangeNanos.set(clock.getNanoTime());
+          groupShards.recordLiveBrokers(
+              () -> membership.listMembers().stream().filter(member -> !member.isDead()).count());
+        });
     return new CoordinatorContext(
         shards,
         locator,
@@ -70,11 +81,7 @@ record CoordinatorContext(
         memory,
         new CommitOrderCache(shards.environment(), memory.getLimitBytes() / 16),
         brokerChangeNanos,
-        new GroupShards(
-            shards.environment(),
-            shards.metadata(),
-            locator.isolation()::listShardIds,
-            () -> locator.membership().getLocalMember().identity().getIncarnation()),
+        groupShards,
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),
         metrics.registerCounter(

@@ -11,7 +11,10 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Chooses each group's coordinator by rendezvous hashing over the member table. Brokers may
@@ -64,6 +67,30 @@ public record CoordinatorLocator(
                     ErrorCode.NOT_COORDINATOR,
                     "broker %d coordinates group %s"
                         .formatted(coordinator.getBrokerId(), Failures.quoteText(group))));
+  }
+
+  /**
+   * Returns the live brokers that would coordinate {@code group} if they were active, and with
+   * {@code includesNext} the one that would without this broker.
+   */
+  List<Member> listFormerCoordinators(String group, boolean includesNext) {
+    long groupHash = hashGroup(group);
+    long localScore = computeScore(groupHash, membership.getLocalMember());
+    Comparator<Member> byScore =
+        Comparator.comparingLong(member -> computeScore(groupHash, member));
+    List<Member> others =
+        membership.listMembers().stream()
+            .filter(member -> !member.isDead() && !isLocal(member))
+            .toList();
+    return Stream.concat(
+            others.stream()
+                .filter(member -> computeScore(groupHash, member) > localScore)
+                .sorted(byScore),
+            others.stream()
+                .filter(member -> includesNext && computeScore(groupHash, member) < localScore)
+                .max(byScore)
+                .stream())
+        .toList();
   }
 
   public boolean isLocal(Member member) {

@@ -42,7 +42,10 @@ final class GroupPersistence implements GroupWriter.Source {
 
   private boolean hasStateChanged;
 
-  /** {@code header} is the default instance, and {@code claimEpoch} is 0, for a new group. */
+  /**
+   * {@code header} is the default instance for a new group. {@code claimEpoch} is 0 then, and for
+   * records from a {@link GroupTransfer}, which continue under the epoch of their last holder.
+   */
   GroupPersistence(
       CoordinatorContext context,
       HostedGroup group,
@@ -52,7 +55,10 @@ final class GroupPersistence implements GroupWriter.Source {
     this.context = context;
     this.group = group;
     this.records = records;
-    version = header.getMembership().toBuilder().setClaimEpoch(claimEpoch);
+    version = header.getMembership().toBuilder();
+    if (claimEpoch != 0) {
+      version.setClaimEpoch(claimEpoch);
+    }
     if (!header.hasMembership()) {
       version.setMembershipId(context.shards().environment().random().nextLong() | 1);
     }

@@ -9,6 +9,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupHeader;
+import io.seglog.protocol.message.GroupStateRecords.Record;
 import io.seglog.protocol.message.LoadGroupRequest;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.config.Settings;
@@ -37,6 +38,7 @@ final class GroupTable {
   private final CoordinatorContext context;
   private final Settings settings;
   private final Runnable arrivalListener;
+  private final GroupTransfer transfer;
   private final LongAdder loadedGroupCount;
   private final Map<String, HostedGroup> groupsByName = new LinkedHashMap<>();
   private final Map<String, List<Consumer<Result<Optional<HostedGroup>>>>> waitersByName =
@@ -53,6 +55,7 @@ final class GroupTable {
     this.context = context;
     this.settings = settings;
     this.arrivalListener = arrivalListener;
+    transfer = new GroupTransfer(context.locator(), rpc, this);
     rpc.registerMethod(
         KnownTopics.LIST_GROUP_TOPICS,
         call ->
@@ -63,8 +66,7 @@ final class GroupTable {
     metrics.registerGauge(
         "coordinated_groups", "Groups that this broker coordinates.", groupsByName::size);
     loadedGroupCount =
-        metrics.registerCounter(
-            "group_handovers", "Groups loaded from their shards with their members.");
+        metrics.registerCounter("group_handovers", "Groups loaded with their members.");
     context
         .locator()
         .isolation()
@@ -89,6 +91,9 @@ final class GroupTable {
           .accept(context.locator().checkLocalCoordinator(name));
     } else if (group.needsClaimCheck()) {
       checkClaim(group, callback);
+    } else if (group.isRemovalPending()) {
+      // A restored member could overwrite a reset that the empty group has accepted.
+      findGroupAfter(group.getWriter()::awaitWrite, name, callback);
     } else {
       callback.accept(Result.ofValue(Optional.of(group)));
     }
@@ -177,9 +182,15 @@ final class GroupTable {
   }
 
   private void checkClaim(HostedGroup group, Consumer<Result<Optional<HostedGroup>>> callback) {
-    waitersByName.put(group.getName(), new ArrayList<>());
-    findGroup(group.getName(), callback);
-    group.checkClaim(() -> resumeRequests(group.getName()));
+    findGroupAfter(group::checkClaim, group.getName(), callback);
+  }
+
+  /** Makes all requests wait until {@code step} has completed. */
+  private void findGroupAfter(
+      Consumer<Runnable> step, String name, Consumer<Result<Optional<HostedGroup>>> callback) {
+    waitersByName.put(name, new ArrayList<>());
+    findGroup(name, callback);
+    step.accept(() -> resumeRequests(name));
   }
 
   private void loadGroup(String name, Consumer<Result<Optional<HostedGroup>>> callback) {
@@ -199,19 +210,38 @@ final class GroupTable {
         name,
         this::checkCapacity,
         result -> {
-          if (result.isFailure() || result.getValue().getClaimEpoch() == 0) {
-            completeLoad(name, result.flatMap(_ -> Result.DONE));
-          } else if (checkLibrary().isFailure()) {
-            completeLoad(name, checkLibrary());
+          if (result.isFailure()) {
+            completeLoad(name, Result.ofFailure(result.getFailure()));
+          } else if (result.getValue().getClaimEpoch() != 0) {
+            restoreGroup(name, result.getValue(), result.getValue().getRecords());
+          } else if (checkCapacity().isFailure()) {
+            completeLoad(name, Result.DONE);
           } else {
-            restoreGroup(name, result.getValue());
+            transferGroup(name, result.getValue());
           }
         });
   }
 
-  private void restoreGroup(String name, StoredGroup stored) {
+  private void transferGroup(String name, StoredGroup stored) {
+    transfer.fetchRecords(
+        name,
+        stored,
+        result -> {
+          if (result.isFailure() || result.getValue().isEmpty()) {
+            completeLoad(name, result.flatMap(_ -> Result.DONE));
+          } else {
+            restoreGroup(name, stored, result.getValue());
+          }
+        });
+  }
+
+  private void restoreGroup(String name, StoredGroup stored, List<Record> encodedRecords) {
+    if (checkLibrary().isFailure()) {
+      completeLoad(name, checkLibrary());
+      return;
+    }
     var records = new GroupRecords();
-    Optional<GroupRecords.Content> content = records.decodeRecords(stored.getRecords());
+    Optional<GroupRecords.Content> content = records.decodeRecords(encodedRecords);
     HostedGroup group =
         addGroup(
             name,
@@ -230,6 +260,7 @@ final class GroupTable {
           }
         };
     if (content.isPresent()) {
+      group.getWriter().requestWrite(); // The shard lacks transferred records.
       group.restoreContent(content.get(), completion);
     } else {
       group.resetGroup();

@@ -11,10 +11,12 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupHeader;
+import io.seglog.protocol.message.GroupStateRecords.Record;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.memory.MemoryAccount;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -206,6 +208,11 @@ public final class HostedGroup implements GroupStateMachine.Owner {
         && context.getNanoTime() - claimCheckNanos > getAvailableNanos();
   }
 
+  /** As {@link GroupWriter#isRemovalPending}, without listing the members of an active group. */
+  boolean isRemovalPending() {
+    return (!isActive() || members.isEmpty()) && writer.isRemovalPending();
+  }
+
   /** Discards the group if another broker has claimed it. */
   void checkClaim(Runnable callback) {
     claimCheckNanos = context.getNanoTime();
@@ -248,6 +255,15 @@ public final class HostedGroup implements GroupStateMachine.Owner {
       onUnexpectedException(e);
       callback.run();
     }
+  }
+
+  /** Discards the group, and returns all its records, or none if they could not be encoded. */
+  List<Record> releaseRecords() {
+    removeDepartedMembers();
+    List<Record> records = persistence.takeRecords(/* takesAll= */ true);
+    boolean isComplete = !isDiscarded;
+    discardGroup();
+    return isComplete ? records : List.of();
   }
 
   /** Discards the group and its stored members, which then join again. */

@@ -32,14 +32,22 @@ public final class GroupShards {
   /** The shard of a marker belongs to other topics, so its outage may delay a load only briefly. */
   private static final long MARKER_READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Applies if most other shards are silent too, and from the start of this process. */
+  private static final long MIN_SILENCE_NANOS = 2 * TIMEOUT_NANOS;
+
+  /** Applies if most other shards are silent too, and from the last start of a broker. */
   private static final long STARTUP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** After this uptime, a broker that starts is no longer part of the cluster's start. */
+  private static final long MAX_CLUSTER_START_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private static final long PROBE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_SAMPLED_SHARD_COUNT = 8;
 
   /** A shard whose last request failed. It is probed until it answers. */
   private static final class Outage {
+    /** When the first request that failed was sent. */
+    long requestNanos;
+
     /** When another shard first answered during the outage. */
     long startNanos = Long.MAX_VALUE;
 
@@ -52,6 +60,8 @@ public final class GroupShards {
   private final LongSupplier localIncarnation;
   private final long startNanos;
   private final Map<Integer, Outage> outagesByShardId = new HashMap<>();
+  private long brokerStartNanos;
+  private long liveBrokerCount;
 
   public GroupShards(
       Environment environment,
@@ -63,6 +73,16 @@ public final class GroupShards {
     this.metadata = metadata;
     this.shardIds = shardIds;
     startNanos = getNanoTime();
+    brokerStartNanos = startNanos;
+  }
+
+  /** While the brokers of a cluster start one by one, a silent shard may only lack its voters. */
+  public void recordLiveBrokers(LongSupplier countSupplier) {
+    if (getNanoTime() - startNanos < MAX_CLUSTER_START_NANOS) {
+      long previousCount = liveBrokerCount;
+      liveBrokerCount = countSupplier.getAsLong();
+      brokerStartNanos = liveBrokerCount > previousCount ? getNanoTime() : brokerStartNanos;
+    }
   }
 
   Environment getEnvironment() {
@@ -94,17 +114,20 @@ public final class GroupShards {
       environment.eventLoop().execute(() -> callback.accept(refusal));
       return;
     }
+    long requestNanos = getNanoTime();
     metadata.submitOperation(
         operation.build(),
         key.getIsOutageMarker() && operation.hasReadGroupState()
             ? MARKER_READ_TIMEOUT_NANOS
             : TIMEOUT_NANOS,
         result -> {
-          if (result.isFailure()
-              && Failures.isRetryable(result.getFailure())
+          if (result.isSuccess()) {
+            outagesByShardId.remove(shardId); // The queue of the probes may be overloaded alone.
+          } else if (Failures.isRetryable(result.getFailure())
               && shardIds.get().contains(shardId)
               && !outagesByShardId.containsKey(shardId)) {
             var outage = new Outage();
+            outage.requestNanos = requestNanos;
             outagesByShardId.put(shardId, outage);
             probeOutage(shardId, outage);
           }
@@ -126,8 +149,8 @@ public final class GroupShards {
     probeShard(
         shardId,
         hasAnswered -> {
-          if (hasAnswered) {
-            outagesByShardId.remove(shardId);
+          if (hasAnswered || !outage.equals(outagesByShardId.get(shardId))) {
+            outagesByShardId.remove(shardId, outage);
             return;
           }
           if (answerCount[0] == 0) {
@@ -136,7 +159,8 @@ public final class GroupShards {
             boolean isRepeated = outage.startNanos != Long.MAX_VALUE;
             outage.startNanos = isRepeated ? outage.startNanos : probeNanos;
             outage.isConfirmed =
-                getNanoTime() - startNanos >= STARTUP_TIMEOUT_NANOS
+                getNanoTime() - brokerStartNanos >= STARTUP_TIMEOUT_NANOS
+                    && getNanoTime() - outage.requestNanos >= MIN_SILENCE_NANOS
                     && (2 * answerCount[0] >= sampledIds.size()
                         || getNanoTime() - outage.startNanos >= STARTUP_TIMEOUT_NANOS);
           }

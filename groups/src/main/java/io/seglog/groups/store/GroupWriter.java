@@ -138,6 +138,11 @@ public final class GroupWriter {
     });
   }
 
+  /** Returns whether the group has no members, but a successor could still load its last ones. */
+  public boolean isRemovalPending() {
+    return (state == State.STORED || isWriting) && !source.hasStorableMembers();
+  }
+
   /** Call this every few seconds. */
   public void maintainEntry() {
     if (state == State.STORED && mayHaveMarker) {

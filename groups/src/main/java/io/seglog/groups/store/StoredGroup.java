@@ -16,6 +16,7 @@ public final class StoredGroup {
   private final GroupClaim claim;
   private long claimEpoch;
   private List<Record> records = List.of();
+  private boolean wasMarked;
 
   /** A group of which nothing is stored, or whose shard is down. */
   public StoredGroup(GroupShards shards, String group) {
@@ -45,6 +46,11 @@ public final class StoredGroup {
 
   public List<Record> getRecords() {
     return records;
+  }
+
+  /** Returns whether the group can have members although the load has found no records. */
+  public boolean mayLackMembers() {
+    return wasMarked || shards.isShardDown(claim.getKey());
   }
 
   public GroupWriter createWriter(GroupWriter.Source source) {
@@ -88,6 +94,7 @@ public final class StoredGroup {
         entry,
         isMarked -> {
           if (isMarked) {
+            wasMarked = true;
             claim.removeEntry(entry.getEpoch(), result -> callback.accept(result.map(_ -> this)));
           } else {
             claim.claimEntry(

@@ -3,10 +3,12 @@ package io.seglog.groups.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.GroupStateTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GroupStateKey;
 import io.seglog.protocol.message.GroupStateRecords.Record;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.simulated.Simulator;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -213,6 +216,28 @@ class GroupWriterTest {
     assertThat(result.isSuccess() ? delaySeconds : -1)
         .as(description)
         .isBetween((long) expectedDelaySeconds, expectedDelaySeconds + 4L);
+  }
+
+  /** The read of a marker fails after 500 ms, and the first probe 2 s later. */
+  @Test
+  void keepsRecordsIfShardIsSilentForUnderFourSeconds() {
+    new TestGroup().addMember("a");
+    simulator.runFor(Duration.ofSeconds(20));
+    shards.downIds.add(shardId);
+    String markedGroup =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "group-" + index)
+            .filter(name -> {
+              var key = GroupStateKey.newBuilder().setGroup(name).setIsOutageMarker(true).build();
+              return shards.getShardId(Operations.getNameHash(key)) == shardId;
+            })
+            .findFirst()
+            .orElseThrow();
+    new GroupClaim(groupShards, markedGroup).readMarker(_ -> {});
+    simulator.runFor(Duration.ofSeconds(3));
+    shards.downIds.clear();
+
+    assertThat(new TestGroup().members).containsExactly("a");
   }
 
   private Result<StoredGroup> loadGroup() {

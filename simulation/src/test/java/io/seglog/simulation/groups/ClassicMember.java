@@ -210,12 +210,14 @@ final class ClassicMember {
     return GroupCluster.listErrors(client.callApi(createCommit(topic, offset), 8)).getFirst();
   }
 
+  LeaveGroupRequestData createLeave() {
+    return new LeaveGroupRequestData()
+        .setGroupId(GroupCluster.GROUP)
+        .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId)));
+  }
+
   void leaveGroup() {
-    client.callApi(
-        new LeaveGroupRequestData()
-            .setGroupId(GroupCluster.GROUP)
-            .setMembers(List.of(new LeaveGroupRequestData.MemberIdentity().setMemberId(memberId))),
-        4);
+    client.callApi(createLeave(), 4);
   }
 
   /**

@@ -171,8 +171,11 @@ class GroupMoveTest {
   private void commitUntil(BooleanSupplier condition) {
     for (int offset = 0; !condition.getAsBoolean(); offset++) {
       assertThat(offset).isLessThan(100_000);
-      assertThat(members.get(offset % members.size()).commitOffset(offset))
-          .matches(Result::isSuccess);
+      long startNanos = cluster.simulator.getNanoTime();
+      TestMember member = members.get(offset % members.size());
+      assertThat(GroupCluster.findError(member.commitOffset(offset))).isEmpty();
+      assertThat(Duration.ofNanos(cluster.simulator.getNanoTime() - startNanos))
+          .isLessThan(Duration.ofSeconds(1));
     }
   }
 }

@@ -4,7 +4,10 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.group.GroupSession;
+import io.seglog.groups.GroupService;
+import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.protocol.message.GroupStateKey;
@@ -14,8 +17,10 @@ import io.seglog.simulation.groups.GroupCluster.TestMember;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -71,34 +76,107 @@ class GroupShardOutageTest {
   }
 
   @Test
-  void continuesOnNextCoordinatorDuringOutage() {
+  void continuesOnNextCoordinatorAfterCrashDuringOutage() {
     TestMember member = cluster.addMember(topic);
     member.awaitRangeCount(4);
     String oldMemberId = member.assignment.memberId();
     stopShard(groupShard);
 
-    cluster.drainCoordinator();
+    cluster.getCoordinator().restartProcess();
+
     cluster.runUntil(
         () -> !member.assignment.memberId().equals(oldMemberId) && member.getRanges().size() == 4);
-
     assertThat(GroupCluster.findError(member.commitOffset(1))).isEmpty();
   }
 
+  /** The second member is in no entry, and the next coordinator has to store it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsMembersInDrainWithoutEntry(boolean isShardDown) {
+    TestMember first = cluster.addMember(topic);
+    first.awaitRangeCount(4);
+    if (isShardDown) {
+      stopShard(groupShard);
+    }
+    TestMember second = cluster.addMember(topic);
+    second.awaitRangeCount(2);
+    List<GroupSession.Assignment> assignments = List.of(first.assignment, second.assignment);
+    if (!isShardDown) {
+      cluster.removeStoredMembers();
+    }
+
+    cluster.drainCoordinator();
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    assertThat(GroupCluster.findError(second.commitOffset(1))).isEmpty();
+    startBrokers();
+    crashCoordinator();
+
+    assertThat(GroupCluster.findError(first.commitOffset(2))).isEmpty();
+    assertThat(List.of(first.assignment, second.assignment)).isEqualTo(assignments);
+  }
+
   @Test
-  void keepsMemberOnActiveHolderUntilNextCoordinatorCanLoadIt() {
+  void keepsMemberWhenCoordinatorReturnsDuringOutage() {
     SimulatedBroker next = cluster.drainCoordinator();
     var member = new ClassicMember(cluster, JAVA, topic);
     member.takeRanges(topic, 4);
     stopShard(groupShard);
+
     cluster.setState(next, BrokerState.ACTIVE);
     cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(member.commitOffset(topic, 1)).isEqualTo(Errors.NOT_COORDINATOR);
+    member.reconnect(JAVA);
     assertThat(member.commitOffset(topic, 1)).isEqualTo(Errors.NONE);
 
     startBrokers();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
 
-    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+  /** A load that succeeds without the group would make its members join again. */
+  @Test
+  void keepsMemberIfVotersOfItsShardStartLast() {
+    var member = new ClassicMember(cluster, JAVA, topic);
+    member.takeRanges(topic, 4);
+    SimulatedBroker coordinator = cluster.getCoordinator();
+    var brokers = new ArrayList<>(cluster.brokers.getBrokers());
+    brokers.sort(
+        Comparator.comparing(broker -> groupShard.getVoterIdsList().contains(broker.getId())));
+    brokers.forEach(broker -> broker.getMachine().cutPower());
+    coordinator.startIfStopped();
+
+    var results = new ArrayList<Result<Optional<HostedGroup>>>();
+    for (SimulatedBroker broker : brokers) {
+      broker.startIfStopped();
+      cluster.simulator.runFor(Duration.ofSeconds(7));
+      GroupService groups = coordinator.findInstance().orElseThrow().controlLoop().groups();
+      groups
+          .getEventLoop()
+          .execute(() -> groups.getLocalCoordinator().findGroup(GroupCluster.GROUP, results::add));
+    }
+
+    assertThat(results)
+        .isNotEmpty()
+        .allMatch(result -> result.isFailure() || result.getValue().isPresent());
     member.reconnect(JAVA);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
+  /** The entry still has the member when the reset arrives. */
+  @Test
+  void restoresNoMemberThatWouldOverwriteAcknowledgedReset() {
+    var leaver = new ClassicMember(cluster, JAVA, topic);
+    leaver.takeRanges(topic, 4);
+    stopShard(groupShard);
+    leaver.client.sendRequest(leaver.createLeave(), 4);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    assertThat(cluster.sendCommit(null, topic, 20)).isEmpty();
+
+    cluster.getCoordinator().getMachine().killProcess();
+    startBrokers();
+
+    leaver.reconnect(JAVA);
+    assertThat(leaver.commitOffset(topic, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(cluster.fetchOffsets(topic)).containsExactly(20L);
   }
 
   /** Without the marker, only the topic's shard knows that the stored member has left. */
