@@ -102,6 +102,11 @@ record Proposer(Environment environment, MetadataService metadata, BallotGenerat
               if (replies.stream()
                   .allMatch(reply -> reply.getAccepted().getVersion().equals(value.getVersion()))) {
                 callback.accept(Result.ofValue(value));
+              } else if (!replies.stream().allMatch(RegisterReply::hasAccepted)) {
+                // A purge between the two replies may have removed a later version than value.
+                callback.accept(
+                    Result.ofFailure(
+                        QuorumCall.PREEMPTED, "an acceptor has no version of the key"));
               } else {
                 new QuorumCall(
                         this,

@@ -66,6 +66,26 @@ class RegisterClientTest {
     assertThat(acceptors.sumSizeBytes()).isZero();
   }
 
+  /** The read reaches shard 0 before a chosen tombstone does, and shard 1 after its purge. */
+  @Test
+  void doesNotReadDeletedValueAcrossPurge() {
+    writeValue(KEY, 1);
+    runSeconds(1);
+    RegisterOperation.Builder tombstone = acceptors.sentOperations.getLast().toBuilder();
+    tombstone.getAcceptBuilder().clearData().getVersionBuilder().setSequence(2);
+    RegisterOperation accept = tombstone.build();
+    acceptors.tables.get(1).executeOperation(accept, acceptors.limits);
+    acceptors.tables.get(2).executeOperation(accept, acceptors.limits);
+    RegisterOperation purge = tombstone.setPurge(accept.getAccept().getVersion()).build();
+    acceptors.tables.get(1).executeOperation(purge, acceptors.limits);
+    acceptors.simulator.schedule(
+        Duration.ofNanos(1_500_000),
+        () -> acceptors.tables.get(0).executeOperation(accept, acceptors.limits));
+
+    caller = acceptors.addCaller();
+    assertThat(readSize(KEY)).isEmpty();
+  }
+
   @Test
   void refusesOversizedValuesAndIllegalKeys() {
     assertThat(writeValue(KEY, Registers.MAX_VALUE_BYTES).isSuccess()).isTrue();
