@@ -22,6 +22,15 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} shards led by {{ $labels.instance }} lack memory for new segments."}
+      - alert: SeglogCleanupSuspended
+        expr: seglog_shard_cleanup_suspended_replicas > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} recovered shards on {{ $labels.instance }} apply no retention or compaction."}
+      - alert: SeglogReplicasUnlisted
+        expr: seglog_replicas_unlisted > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} keeps {{ $value }} replicas with records that a recovered shard does not serve."}
       - alert: SeglogRecoveryBlocked
         expr: seglog_replication_blocked_recoveries > 0
         for: 1m

@@ -54,12 +54,7 @@ class ShardRecoveryCommandTest {
 
   @Test
   void sealsRangeWhoseReplicasAreAllDeclaredLost() {
-    TopicInfo topic =
-        IntStream.range(0, 100)
-            .mapToObj(index -> createWrittenTopic("events-" + index))
-            .filter(info -> listVoterIds(info.getShardId()).containsAll(listReplicaIds(info)))
-            .findFirst()
-            .orElseThrow();
+    TopicInfo topic = createTopicOnVoters();
     deleteDisks(listReplicaIds(topic));
     for (int brokerId : listReplicaIds(topic)) {
       cluster
@@ -74,6 +69,28 @@ class ShardRecoveryCommandTest {
         .contains(topic.getName() + "/0");
     cluster.runCommand("produce " + topic.getName(), "b\n").requireSuccess();
     assertThat(consumeRecords(topic.getName())).isEqualTo("b\n");
+  }
+
+  @Test
+  void failsWhileRangeWaitsForItsReplicas() {
+    TopicInfo topic = createTopicOnVoters();
+    deleteDisks(listReplicaIds(topic));
+
+    CommandResult result = cluster.runCommand(formatCommand(topic.getShardId()));
+
+    assertThat(result.exitStatus()).isEqualTo(75);
+    assertThat(result.error()).contains("has a quorum again", topic.getName() + "/0");
+    assertThat(cluster.runCommand("cluster status").output())
+        .contains("suspended in the recovered shards [%d]".formatted(topic.getShardId()));
+  }
+
+  /** Returns a topic whose active segment has all its replicas on voters of its shard. */
+  private TopicInfo createTopicOnVoters() {
+    return IntStream.range(0, 100)
+        .mapToObj(index -> createWrittenTopic("events-" + index))
+        .filter(info -> listVoterIds(info.getShardId()).containsAll(listReplicaIds(info)))
+        .findFirst()
+        .orElseThrow();
   }
 
   private TopicInfo createWrittenTopic(String name) {

@@ -29,6 +29,7 @@ record ClusterStatus(
     boolean available,
     int shardCount,
     List<Integer> unavailableShards,
+    List<Integer> cleanupSuspendedShards,
     long topicCount,
     Segments segments,
     List<String> problems,
@@ -105,6 +106,7 @@ record ClusterStatus(
               && health.getProblemsList().stream().noneMatch(Problem::getUnavailable),
           cluster.getShardsCount(),
           health.getUnavailableShardIdsList(),
+          health.getCleanupSuspendedShardIdsList(),
           health.getCounts().getTopicCount(),
           new Segments(health.getCounts()),
           problems,
@@ -142,6 +144,11 @@ record ClusterStatus(
               ? "\nAny one broker is safe to stop."
               : "\nNot safe to stop: brokers %s; see: seglog broker status ID"
                   .formatted(unsafeToStop.keySet()));
+    }
+    if (!cleanupSuspendedShards.isEmpty()) {
+      terminal.printLine(
+          "\nRetention and compaction are suspended in the recovered shards %s. Check the configs of their topics, then run: seglog shard resume-cleanup ID"
+              .formatted(cleanupSuspendedShards));
     }
     if (!healthy) {
       terminal.printLine("\n" + String.join("\n", problems));

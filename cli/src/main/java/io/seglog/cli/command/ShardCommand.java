@@ -68,6 +68,7 @@ public final class ShardCommand {
           new ShardRecoverer(admin, terminal, options.timeout, getShard(admin, shardId))
               .recoverShard();
       terminal.printResult(options.json, report, ShardRecoveryReports.formatReport(report));
+      ShardRecoveryReports.requireFullService(report);
     }
   }
 

@@ -60,7 +60,8 @@ final class ShardRecoverer {
                 response.getLostSegmentRangesList().stream())
             .map(ShardRecoverer::formatRange)
             .distinct()
-            .toList());
+            .toList(),
+        response.getUnreadableSegmentCount());
   }
 
   /** Returns whether the shard runs. A response names only the first few ranges to seal. */

@@ -23,6 +23,7 @@ final class ShardRecoveryReports {
       int rangesWithGap,
       List<String> uncleanlySealedRanges,
       List<String> blockedRanges,
+      long unreadableSegments,
       List<String> possibleLosses) {}
 
   private ShardRecoveryReports() {}
@@ -31,7 +32,8 @@ final class ShardRecoveryReports {
       int shardId,
       ShardGeneration generation,
       List<String> sealedRanges,
-      List<String> blockedRanges) {
+      List<String> blockedRanges,
+      long unreadableSegmentCount) {
     ShardRecoveryReport report = generation.getReport();
     return new Report(
         shardId,
@@ -48,29 +50,42 @@ final class ShardRecoveryReports {
         report.getGapRangeCount(),
         sealedRanges,
         blockedRanges,
+        unreadableSegmentCount,
         listPossibleLosses(report, sealedRanges));
   }
 
   static String formatReport(Report report) {
     var lines = new ArrayList<String>();
     lines.add(
-        "Shard %d serves %d topics in generation %d, recovered from %s."
+        "Shard %d has %d topics in generation %d, recovered from %s."
             .formatted(report.id(), report.topics(), report.generation(), report.source()));
     lines.add(
         "The data replicas added %d topics, %d ranges and %d segments."
             .formatted(report.unnamedTopics(), report.addedRanges(), report.addedSegments()));
     lines.add("What may be lost:");
     report.possibleLosses().forEach(loss -> lines.add("  - " + loss));
-    if (!report.blockedRanges().isEmpty()) {
-      lines.add(
-          "Ranges wait for replicas on brokers that are down, among them %s. See: seglog cluster status"
-              .formatted(String.join(", ", report.blockedRanges())));
-    }
     lines.add(
         "Retention and compaction of these topics are suspended. Check their configs, then run:"
             + " seglog shard resume-cleanup "
             + report.id());
     return String.join("\n", lines);
+  }
+
+  /** Fails unless the shard serves every range and segment. */
+  static void requireFullService(Report report) {
+    var obstacles = new ArrayList<String>();
+    if (!report.blockedRanges().isEmpty()) {
+      obstacles.add("ranges such as " + String.join(", ", report.blockedRanges()));
+    }
+    if (report.unreadableSegments() > 0) {
+      obstacles.add(report.unreadableSegments() + " sealed segments");
+    }
+    if (!obstacles.isEmpty()) {
+      throw new CommandException(
+          CommandException.RETRYABLE_STATUS,
+          "shard %d has a quorum again, but %s wait for replicas. Start their brokers, or declare them lost; for the steps, run: seglog cluster status"
+              .formatted(report.id(), String.join(" and ", obstacles)));
+    }
   }
 
   private static List<String> listPossibleLosses(

@@ -85,6 +85,9 @@ public final class ShardHealthScanner {
         topic -> {
           topic.listActiveSegments().forEach(segment -> scanner.addActiveSegment(topic, segment));
           sealedCounts.addTopic(topic);
+          if (topic.isCleanupSuspended()) {
+            scanner.health.setCleanupSuspended(true);
+          }
           if (topic.isCleanupOverdue(nowMillis)) {
             scanner.health.setOverdueTopicCount(scanner.health.getOverdueTopicCount() + 1);
           }

@@ -14,7 +14,7 @@ final class ChainBuilder {
   /**
    * What holds for the whole shard.
    *
-   * @param mayLag the lost log may have had committed entries that the source lacks
+   * @param mayLag the source may lack more than the last moments of the lost log
    * @param mayHideSegments the missing directories may hold a segment of which nothing is known
    */
   record Findings(boolean mayLag, boolean mayHideSegments) {}
@@ -85,7 +85,8 @@ final class ChainBuilder {
       SegmentInfo segment = segments.get(index);
       List<Copy> copies = evidence.listCopies(segment.getEpoch());
       if (copies.size() >= ReplicaSet.FULL_SIZE
-          || (segment.getEpoch() < 0 && !evidence.isKnown(segment))) {
+          || (segment.getEpoch() < 0 && !evidence.isKnown(segment))
+          || (findings.mayHideSegments() && !copies.isEmpty() && !showsDeletion(index, segment))) {
         break;
       }
       long nextOffset =
@@ -94,12 +95,22 @@ final class ChainBuilder {
               : Math.max(minEndOffset, segment.getEndOffset());
       boolean precedesHole = (nextOffset - segment.getEndOffset()) % GAP_SIZE != 0;
       if (evidence.isDeleted(segment)
-          || (precedesHole
-              && (!findings.mayHideSegments() || lists.isAbsentSomewhere(segment, copies)))) {
+          || (precedesHole && (!findings.mayHideSegments() || showsDeletion(index, segment)))) {
         count = index + 1;
       }
     }
     return count;
+  }
+
+  /**
+   * Returns whether an examined replica of the segment at {@code index} is absent. Deletion starts
+   * with the oldest segment, which must therefore have had that replica.
+   */
+  private boolean showsDeletion(int index, SegmentInfo segment) {
+    List<Copy> copies = evidence.listCopies(segment.getEpoch());
+    return index == 0
+        ? lists.wasDeletedSomewhere(segment, copies)
+        : lists.isAbsentSomewhere(segment, copies);
   }
 
   /** Returns whether the range continues after a new gap, now or after its active segment. */

@@ -1,5 +1,7 @@
 package io.seglog.metadata.recovery;
 
+import io.seglog.protocol.message.ShardGeneration;
+import io.seglog.metadata.state.Generations;
 import io.seglog.metadata.recovery.ShardInventory.Copy;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
@@ -25,13 +27,20 @@ import java.util.stream.Stream;
 final class RangeEvidence {
   private final Chain source;
   private final int sourceEpoch;
+  private final ShardGeneration sourceGeneration;
   private final CompactionState compaction;
   private final ReplicaLists lists;
   private final long nowMillis;
   private final NavigableMap<Integer, List<Copy>> copiesByEpoch = new TreeMap<>();
   private final Map<Integer, SegmentInfo> knownByEpoch = new HashMap<>();
 
-  RangeEvidence(Range range, List<Copy> copies, ReplicaLists lists, long nowMillis) {
+  RangeEvidence(
+      Range range,
+      ShardGeneration sourceGeneration,
+      List<Copy> copies,
+      ReplicaLists lists,
+      long nowMillis) {
+    this.sourceGeneration = sourceGeneration;
     this.lists = lists;
     this.nowMillis = nowMillis;
     source = RecoveredState.describeChain(range);
@@ -121,7 +130,7 @@ final class RangeEvidence {
     var segmentsByBase = new TreeMap<Long, SegmentInfo>();
     listNewOutputs().forEach(output -> addUnlessOverlapping(segmentsByBase, output));
     var segments = new ArrayList<>(source.sealed());
-    segments.replaceAll(segment -> segment.getEpoch() < 0 ? segment : applySealMark(segment));
+    segments.replaceAll(segment -> segment.getEpoch() < 0 || isSuperseded(segment.getEpoch()) ? segment : applySealMark(segment));
     copiesByEpoch.tailMap(0, true).keySet().stream()
         .filter(epoch -> !knownByEpoch.containsKey(epoch))
         .filter(epoch -> includesSourceActive || !isSourceActive(epoch))
@@ -170,11 +179,23 @@ final class RangeEvidence {
     return epoch == sourceEpoch && source.active().isPresent();
   }
 
+  /**
+   * Returns whether an earlier recovery has decided the offsets of {@code epoch}. A replica that
+   * has returned since may reach into that recovery's gap.
+   */
+  private boolean isSuperseded(int epoch) {
+    return Generations.predatesRecovery(sourceGeneration, epoch)
+        && !Generations.predatesRecovery(sourceGeneration, sourceEpoch);
+  }
+
   /** Returns whether the source knows that the replica's segment is deleted or was abandoned. */
   private boolean isObsolete(StoredReplica replica) {
     int epoch = replica.getEpoch();
     if (knownByEpoch.containsKey(epoch) || isSourceActive(epoch)) {
       return false;
+    }
+    if (isSuperseded(epoch)) {
+      return true;
     }
     if (epoch < 0) {
       return epoch > compaction.getOutputEpoch()

@@ -80,9 +80,9 @@ public final class ShardRebuilder {
     foundRangeCounts.keySet().forEach(this::addTopicIfUnknown);
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
     boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
+    // No survivor can prove that it received the last commit, which may have opened a segment.
     var findings =
-        new ChainBuilder.Findings(
-            mayLag, mayLag && lists.missingStorages().size() >= MIN_COPY_COUNT);
+        new ChainBuilder.Findings(mayLag, lists.missingStorages().size() >= MIN_COPY_COUNT);
     generation.setLeavesGaps(findings.mayHideSegments() || state.hasPendingGaps());
     topics.forEach(topic -> rebuildTopic(topic, findings));
     report
@@ -190,6 +190,7 @@ public final class ShardRebuilder {
   private RangeEvidence collectEvidence(Topic topic, int index) {
     return new RangeEvidence(
         getRange(topic, index),
+        state.getGeneration(),
         inventory.listCopies(topic.getId().getRangeId(index)),
         lists,
         inputs.nowMillis());

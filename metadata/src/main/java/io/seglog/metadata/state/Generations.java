@@ -4,11 +4,11 @@ import io.seglog.protocol.message.CheckReplica;
 import io.seglog.protocol.message.ShardGeneration;
 
 /** Classifies epochs by the {@link ShardGeneration} that the last recovery of a shard started. */
-final class Generations {
+public final class Generations {
   private Generations() {}
 
   /** Returns whether the segment or output with {@code epoch} is older than the recovery. */
-  static boolean predatesRecovery(ShardGeneration generation, int epoch) {
+  public static boolean predatesRecovery(ShardGeneration generation, int epoch) {
     return Math.abs(epoch) < generation.getFirstEpoch();
   }
 

@@ -1,5 +1,6 @@
 package io.seglog.metadata.recovery;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.state.Range;
@@ -61,7 +62,8 @@ class ShardRebuilderTest {
       textBlock =
           """
           current source         | 1:0-5@012 2:5-@012  | 1:0-5s@012 2:5-7@012                | -   | 0 1:0-5@012 2:5-@012
-          current, disks lost    | 1:0-5@012           | 1:0-5s@0                            | 123 | 0 1:0-5@012 end=5
+          current, disks lost    | 1:0-5@012           | 1:0-5s@0                            | 123 | 0 1:0-5@012 end=G5
+          current, one disk lost | 1:0-5@012           | 1:0-5s@01                           | 2   | 0 1:0-5@012 end=5
           two replicas lost      | 1:0-5@012 2:5-@120  | 1:0-5s@0 2:5-7@0                    | 12  | 0 1:0-5@012 2:5-7@1?2?0 end=G7
           two lost, third empty  | 1:0-5@012 2:5-@120  | 1:0-5s@0 2:5-5@0                    | 12  | 0 1:0-5@012 end=G5
           three replicas lost    | 1:0-5@012 2:5-@123  | 1:0-5s@0                            | 123 | 0 1:0-5@012 2:5-@123
@@ -73,12 +75,14 @@ class ShardRebuilderTest {
           lost middle segment    | 1:0-@012            | 1:0-5s@0 3:9-12s@0                  | 123 | 0 1:0-5@01?2? 2:5-9@1?2?3? 3:9-12@0 end=G12
           short last replica     | 1:0-@012            | 1:0-3@0 2:5-9s@0                    | 123 | 0 1:0-5@0?1?2? 2:5-9@0 end=G9
           later unclean seal     | 1:0-@012            | 1:0-5s@012 2:G5-G9s@012             | -   | 0 1:0-5@012 2:G5-G9@012 end=G9
-          later repair           | 1:0-5@012           | 1:0-5s@034                          | 12  | 0 1:0-5@034 end=5
+          later repair           | 1:0-5@012           | 1:0-5s@034                          | 12  | 0 1:0-5@034 end=G5
           later retention        | 1:0-5@012 2:5-@012  | 4:20-30s@345                        | -   | 20 4:20-30@345 end=30
           everything has expired | 1:0-5@012           | -                                   | -   | 5 end=G5
           missed deletion        | 1:0-5@012 2:5-9@012 | 1:0-5s@2 2:5-9s@012                 | -   | 0 1:0-5@0?1?2 2:5-9@012 end=9
           missed retention       | 1:0-5@012 2:5-@012  | 1:0-5s@2 2:5-7@2 5:20-30s@345       | -   | 20 5:20-30@345 end=30
           missed, disks lost     | 1:0-5@012 2:5-@012  | 1:0-5s@0 2:5-7@0 5:20-30s@4         | 235 | 20 5:20-30@4 end=G30
+          later segment moved    | 1:0-5@012 2:5-9@123 | 1:0-5s@0                            | 12  | 0 1:0-5@012 2:5-9@123? end=G9
+          replica never written  | 1:0-@012            | 1:0-5s@0 3:9-12s@0                  | 234 | 0 1:0-5@01?2? 2:5-9@2?3?4? 3:9-12@0 end=G12
           later compaction       | 1:0-5@012 2:5-@012  | 1:0-5s@2 -1:0-9s@345 3:9-12s@012    | -   | 0 -1:0-9@345 3:9-12@012 end=12
           two passes             | 1:0-@012            | -1:0-5s@0 -2:0-9s@345 -3:9-12s@012  | -   | 0 -2:0-9@345 -3:9-12@012 end=12
           unfinished output      | 1:0-5@012           | 1:0-5s@012 -1:0-3@345               | -   | 0 1:0-5@012 end=5
@@ -101,6 +105,20 @@ class ShardRebuilderTest {
 
     assertThat(RecoveredState.describeChain(getRange(second)).endOffset()).isEqualTo(5 + 2 * GAP);
     assertThat(getRange(second).getEpoch()).isGreaterThan(9_000_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1:0-5@0 1:0-8s@12 2:8-9s@123", "1:0-5@0 -1:0-9s@123"})
+  void keepsChainOfEarlierRecoveryAfterMissingDirectoriesReturn(String replicas) {
+    ShardState first = rebuildState(createState("1:0-@120"), "1:0-5@0", "123", 1);
+
+    ShardState second = rebuildState(first, replicas, "-", 2);
+
+    Chain chain = RecoveredState.describeChain(getRange(second));
+    assertThat(chain.startOffset()).isZero();
+    assertThat(chain.sealed()).extracting(SegmentInfo::getEndOffset).containsExactly(5L);
+    assertThat(chain.endOffset()).isEqualTo(5 + GAP);
+    assertThat(second.getGeneration().getUnexaminedStorageIdsList()).contains(101L, 102L, 103L);
   }
 
   @Test

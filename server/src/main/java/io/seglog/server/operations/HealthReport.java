@@ -39,6 +39,7 @@ final class HealthReport {
   private final Set<Integer> awaitedVoterIds = new TreeSet<>();
   private final Set<Integer> degradedShardIds = new TreeSet<>();
   private final Set<Integer> fullShardIds = new TreeSet<>();
+  private final Set<Integer> suspendedShardIds = new TreeSet<>();
   private final Set<Integer> overdueShardIds = new TreeSet<>();
   private final Set<Integer> lostShardIds = new TreeSet<>();
   private final Set<Integer> colocatedShardIds = new TreeSet<>();
@@ -121,6 +122,9 @@ final class HealthReport {
     });
     members.forEach(member -> storageIds.add(member.getMember().getStorageId()));
     hasUnknownMembers |= members.isEmpty();
+    if (shardHealth.getCleanupSuspended()) {
+      suspendedShardIds.add(shard.getShardId());
+    }
     if (shardHealth.getOverdueTopicCount() > 0) {
       overdueShardIds.add(shard.getShardId());
     }
@@ -242,6 +246,7 @@ final class HealthReport {
         .addAllUnavailableShardIds(unavailableShardIds)
         .addAllSoleCopyStorageIds(soleCopyStorageIds)
         .addAllUnauditedBrokerIds(unauditedBrokerIds)
+        .addAllCleanupSuspendedShardIds(suspendedShardIds)
         .build();
   }
 

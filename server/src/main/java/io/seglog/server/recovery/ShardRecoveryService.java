@@ -1,5 +1,6 @@
 package io.seglog.server.recovery;
 
+import io.seglog.metadata.state.Topic;
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.hosting.GenerationInstaller;
@@ -46,6 +47,13 @@ public final class ShardRecoveryService {
     var service = new ShardRecoveryService(control);
     var recoveries = new SurvivorRecoveries(broker);
     GenerationInstaller installer = control.shardHost().getInstaller();
+    control
+        .environment()
+        .metrics()
+        .registerGauge(
+            "shard_cleanup_suspended_replicas",
+            "Local shard replicas in which a recovery has suspended retention and compaction.",
+            service::countSuspendedReplicas);
     rpc.registerMethod(OperatorMethods.RECOVER_SHARD, service::recoverShard);
     rpc.registerMethod(OperatorMethods.RESUME_SHARD_CLEANUP, service::resumeCleanup);
     rpc.registerMethod(
@@ -64,6 +72,14 @@ public final class ShardRecoveryService {
     rpc.registerMethod(
         GenerationFounder.INSTALL_GENERATION,
         call -> installer.installChunk(call.getRequest(), call::sendResult));
+  }
+
+  private long countSuspendedReplicas() {
+    return membership.getShardMap().listShards().stream()
+        .filter(shard -> shard.getGeneration() > 0)
+        .flatMap(shard -> control.shardServer().findReplicaTopics(shard.getShardId()).stream())
+        .filter(topics -> topics.listTopics().stream().anyMatch(Topic::isCleanupSuspended))
+        .count();
   }
 
   private void resumeCleanup(RpcCall<ResumeCleanup, Empty> call) {
@@ -141,6 +157,7 @@ public final class ShardRecoveryService {
             .setGeneration(health.getGeneration())
             .addAllStalledRanges(health.getStalledRangesList())
             .addAllLostSegmentRanges(health.getLostSegmentRangesList())
+            .setUnreadableSegmentCount(health.getCounts().getUnreadableCount())
             .build());
   }
 

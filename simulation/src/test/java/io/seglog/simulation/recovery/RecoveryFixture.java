@@ -335,12 +335,9 @@ final class RecoveryFixture {
         Matcher matcher = advice.matcher(problem.getRemedy());
         if (matcher.find()) {
           var range = new TopicRange(matcher.group(1), Integer.parseInt(matcher.group(2)));
-          System.out.println(
-              "DBG "
-                  + range
-                  + simulator.<Result<Empty>>awaitResult(
-                      callback -> admin.sealUncleanly(range, callback))
-                  + describeTopic("idle").ranges().getFirst().toString().replaceAll("\\s+", " "));
+          // The next round repeats a refused seal.
+          var _ =
+              simulator.<Result<Empty>>awaitResult(callback -> admin.sealUncleanly(range, callback));
         }
       }
       runSeconds(3);

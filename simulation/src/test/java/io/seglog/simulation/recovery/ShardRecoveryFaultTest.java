@@ -160,7 +160,7 @@ class ShardRecoveryFaultTest {
     assertThat(completions).as("after the results %s", lastResults).hasSize(2);
   }
 
-  private static Optional<SimulatedBroker> findCoordinator(
+  static Optional<SimulatedBroker> findCoordinator(
       List<SimulatedBroker> brokers, Step step) {
     return brokers.stream()
         .filter(broker ->

@@ -1,5 +1,10 @@
 package io.seglog.simulation.recovery;
 
+import io.seglog.protocol.message.ShardInventoryRequest;
+import io.seglog.protocol.message.ShardInventoryPage;
+import io.seglog.replication.recovery.ShardInventoryService;
+import io.seglog.server.recovery.ShardRecovery.Step;
+import io.seglog.protocol.Segments;
 import static io.seglog.simulation.recovery.RecoveryFixture.SMALL_SEGMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,7 +44,7 @@ class ShardRecoveryTest {
   private static final String TOPIC = "events";
 
   @Test
-  void continuesDenselyAndDecommissionsAfterCurrentSurvivorsLoseMajority() {
+  void leavesGapsAndDecommissionsAfterCurrentSurvivorsLoseMajority() {
     RecoveryFixture fixture = createFixture(9);
     sealSegments(fixture);
     List<SimulatedBroker> lost = fixture.listMajority();
@@ -61,9 +66,10 @@ class ShardRecoveryTest {
     ShardRecoveryReport report = fixture.recoverShard().getReport();
 
     assertThat(report.getSourceMayLag()).isFalse();
-    assertThat(report.getGapRangeCount()).isZero();
+    assertThat(report.getGapRangeCount()).isEqualTo(2);
     fixture.appendRecords(TOPIC, 2, 10);
-    assertThat(fixture.acknowledgedIds.keySet()).allMatch(position -> position.offset() < 30);
+    assertThat(fixture.acknowledgedIds.keySet())
+        .allMatch(position -> position.offset() % Segments.MAX_RECORD_COUNT < 30);
     assertRefusal(
         fixture.requestRecovery(fixture.admin, 1), ErrorCode.INVALID_REQUEST, "has a quorum");
     SimulatedBroker leaving = fixture.listVoters().getFirst();
@@ -71,6 +77,90 @@ class ShardRecoveryTest {
     fixture.simulator.runUntil(
         () -> !fixture.cluster.getBrokers().contains(leaving), Duration.ofMinutes(5));
     fixture.awaitHealth();
+    fixture.verifyAllRecords();
+  }
+
+  @Test
+  void reusesNoOffsetOfSegmentThatOpenedJustBeforeLoss() {
+    RecoveryFixture fixture = createFixture(3);
+    fixture.createTopic("fresh", 6, Map.of("segment.ms", "1000"));
+    fixture.appendRecords("fresh", 6, 1);
+    fixture.runSeconds(5);
+    List<SimulatedBroker> lost = fixture.listMajority();
+    fixture.partitionBrokers(fixture.listMinority());
+    int earlierCount = fixture.acknowledgedIds.size();
+    IntStream.range(0, 6).forEach(index -> fixture.sendRecord("fresh", index, index));
+    fixture.simulator.runUntil(
+        () -> fixture.acknowledgedIds.size() > earlierCount, Duration.ofMillis(200));
+    fixture.simulator.getNetwork().healPartitions();
+    for (SimulatedBroker broker : lost) {
+      fixture.simulator.getNetwork().resetConnections(broker.getMachine().getHostName(), 1);
+      broker.wipeDisk();
+    }
+    fixture.runSeconds(2);
+    lost.forEach(SimulatedBroker::startIfStopped);
+
+    // The survivor takes itself for current. The fixture fails at each reused offset.
+    assertThat(fixture.recoverShard().getReport().getSourceMayLag()).isFalse();
+
+    fixture.awaitAppends();
+    fixture.appendRecords("fresh", 6, 2);
+  }
+
+  @Test
+  void resumesAppendsIfVotersReturnAfterFailedAttempt() {
+    RecoveryFixture fixture = createFixture(7);
+    List<SimulatedBroker> majority = fixture.listMajority();
+    List<SimulatedBroker> others = fixture.listOtherBrokers(majority);
+    majority.forEach(broker -> broker.getMachine().killProcess());
+    fixture.runSeconds(5);
+    IntStream.range(0, 6).forEach(index -> fixture.sendRecord(TOPIC, index % 2, index));
+    fixture.admin.recoverShard(RecoveryFixture.SHARD_ID, 0, _ -> {});
+    fixture.simulator.runUntil(
+        () -> ShardRecoveryFaultTest.findCoordinator(others, Step.INSTALL).isPresent(),
+        Duration.ofSeconds(10));
+    ShardRecoveryFaultTest.findCoordinator(others, Step.INSTALL)
+        .orElseThrow()
+        .getMachine()
+        .killProcess();
+
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+
+    fixture.awaitAppends();
+    fixture.appendRecords(TOPIC, 2, 20);
+    fixture.awaitHealth();
+    assertThat(fixture.getShard().getGeneration()).isZero();
+    assertThat(fixture.appendFailures).isEmpty();
+    fixture.verifyAllRecords();
+  }
+
+  @Test
+  void opensNoSegmentOfOldLogAfterInventory() {
+    RecoveryFixture fixture = createFixture(3);
+    sealSegments(fixture);
+    for (SimulatedBroker member : fixture.cluster.getBrokers()) {
+      Broker broker = member.findInstance().orElseThrow();
+      for (int index = 0; index < broker.dataLoops().size(); index++) {
+        Endpoint endpoint = Endpoint.ofDataLoop(broker.context().info(), index);
+        fixture.<ShardInventoryPage>requireSuccess(callback ->
+            broker.getEventLoop().execute(() ->
+                broker.controlLoop().rpc().call(
+                    endpoint,
+                    ShardInventoryService.LIST_SHARD_INVENTORY,
+                    ShardInventoryRequest.getDefaultInstance(),
+                    Duration.ofSeconds(5).toNanos(),
+                    callback)));
+      }
+    }
+    int earlierCount = fixture.acknowledgedIds.size();
+
+    fixture.sendRecord(TOPIC, 0, 0);
+
+    fixture.runSeconds(50);
+    assertThat(fixture.acknowledgedIds).hasSize(earlierCount);
+    // No generation follows, so the fence expires.
+    fixture.awaitAppends();
+    assertThat(fixture.appendFailures).isEmpty();
     fixture.verifyAllRecords();
   }
 
@@ -87,6 +177,7 @@ class ShardRecoveryTest {
 
     fixture.appendRecords(TOPIC, 2, 10);
     fixture.awaitHealth();
+    assertThat(fixture.getHealth().getCleanupSuspendedShardIdsList()).containsExactly(0);
     fixture.verifyAllRecords();
     assertThat(fixture.acknowledgedIds.keySet()).allMatch(position -> position.offset() < 30);
   }
@@ -255,6 +346,7 @@ class ShardRecoveryTest {
 
     fixture.runSeconds(90);
     fixture.verifyAllRecords();
+    assertThat(countSuspendedReplicas(fixture)).isEqualTo(fixture.listVoters().size());
     assertThat(fixture.getHealth().getProblemsList())
         .singleElement()
         .extracting(Problem::getRemedy)
@@ -263,6 +355,8 @@ class ShardRecoveryTest {
     fixture.resumeCleanup(false);
     fixture.runSeconds(10);
     assertThat(fixture.findStoredPositions(fixture.cluster.getBrokers())).isEmpty();
+    assertThat(fixture.getHealth().getCleanupSuspendedShardIdsList()).isEmpty();
+    assertThat(countSuspendedReplicas(fixture)).isZero();
     fixture.awaitHealth();
   }
 
@@ -388,6 +482,13 @@ class ShardRecoveryTest {
             .addOffsets(CommittedOffset.newBuilder().setOffset(7));
     commit.getWriterBuilder().setKey(key).setEpoch(epoch);
     return fixture.submitOperation(Operation.newBuilder().setCommitOffsets(commit));
+  }
+
+  private static long countSuspendedReplicas(RecoveryFixture fixture) {
+    return fixture.cluster.getBrokers().stream()
+        .map(broker -> broker.getMachine().getProcess().getMetrics())
+        .filter(metrics -> metrics.getValue("shard_cleanup_suspended_replicas") > 0)
+        .count();
   }
 
   private static void appendKeyedRecords(RecoveryFixture fixture) {
