@@ -1,6 +1,7 @@
 package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
+import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -53,6 +54,10 @@ public final class GenerationInstaller {
       RaftNode node = replica.getNode();
       summary
           .setLastPosition(node.getLastPosition())
+          .addAllVoters(
+              node.getConfiguration().getVotersList().stream()
+                  .map(ShardPlacement::toBrokerIdentity)
+                  .toList())
           .setCurrent(
               node.getRecoveryState() == RecoveryState.RECOVERED
                   && replicas.getWitness().hasSeenQuorumEnd(shardId))

@@ -10,7 +10,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells whether a replica saw its shard's quorum end: it had a leader, and just afterwards half of
- * the voters refused connections. After silence or a pause, the others may have continued alone. Even a witness can lack the last commits.
+ * the voters refused connections. After silence or a pause, the others may have continued alone.
+ * Even a witness can lack the last commits.
  */
 final class OutageWitness {
   private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -1,8 +1,7 @@
 package io.seglog.metadata.recovery;
 
-import io.seglog.protocol.message.ShardGeneration;
-import io.seglog.metadata.state.Generations;
 import io.seglog.metadata.recovery.ShardInventory.Copy;
+import io.seglog.metadata.state.Generations;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
 import io.seglog.metadata.state.RecoveredState.Chain;
@@ -10,6 +9,7 @@ import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CompactionState;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.StoredReplica;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -130,7 +130,10 @@ final class RangeEvidence {
     var segmentsByBase = new TreeMap<Long, SegmentInfo>();
     listNewOutputs().forEach(output -> addUnlessOverlapping(segmentsByBase, output));
     var segments = new ArrayList<>(source.sealed());
-    segments.replaceAll(segment -> segment.getEpoch() < 0 || isSuperseded(segment.getEpoch()) ? segment : applySealMark(segment));
+    segments.replaceAll(segment ->
+        segment.getEpoch() < 0 || isSuperseded(segment.getEpoch())
+            ? segment
+            : applySealMark(segment));
     copiesByEpoch.tailMap(0, true).keySet().stream()
         .filter(epoch -> !knownByEpoch.containsKey(epoch))
         .filter(epoch -> includesSourceActive || !isSourceActive(epoch))

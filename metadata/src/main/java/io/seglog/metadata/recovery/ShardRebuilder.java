@@ -49,9 +49,9 @@ public final class ShardRebuilder {
    * The inputs beside the source and the inventory.
    *
    * @param shard the shard's id and interval, and the number of the new generation
-   * @param absentMembers the data directories of members that were not examined
+   * @param storages data directories that count as missing unless the inventory has them
    */
-  public record Inputs(ShardInfo shard, List<BrokerIdentity> absentMembers, long nowMillis) {}
+  public record Inputs(ShardInfo shard, List<BrokerIdentity> storages, long nowMillis) {}
 
   private final ShardState state;
   private final ShardInventory inventory;
@@ -110,7 +110,7 @@ public final class ShardRebuilder {
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
   }
 
-  /** Omits a directory that no segment names any more, such as that of a replaced disk. */
+  /** Omits a replaced disk that neither a segment nor the inputs name. */
   private List<BrokerIdentity> listMissingStorages() {
     var storages = new LinkedHashSet<BrokerIdentity>();
     Consumer<BrokerIdentity> addStorage =
@@ -119,7 +119,7 @@ public final class ShardRebuilder {
             storages.add(replica.toBuilder().clearIncarnation().build());
           }
         };
-    inputs.absentMembers().forEach(addStorage);
+    inputs.storages().forEach(addStorage);
     for (Topic topic : state.getTopics().listTopics()) {
       for (int index = 0; index < topic.getRangeCount(); index++) {
         Chain chain = RecoveredState.describeChain(topic.getRange(index));

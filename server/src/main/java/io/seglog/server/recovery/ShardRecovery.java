@@ -93,8 +93,9 @@ public final class ShardRecovery {
           var inputs =
               new ShardRebuilder.Inputs(
                   nextShard,
-                  Stream.concat(failedMembers.stream(), survey.absentMembers().stream())
-                      .map(Member::identity)
+                  Stream.concat(
+                          failedMembers.stream().map(Member::identity),
+                          survey.streamPossiblyMissingStorages())
                       .toList(),
                   getEpochMillis());
           step = Step.REBUILD;

@@ -1,10 +1,10 @@
 package io.seglog.server.recovery;
 
-import io.seglog.metadata.state.Topic;
 import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.hosting.GenerationInstaller;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;

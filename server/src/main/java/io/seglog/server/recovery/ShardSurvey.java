@@ -7,6 +7,7 @@ import io.seglog.membership.Membership;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
@@ -113,6 +114,16 @@ record ShardSurvey(
                     LogPositions.ORDER)
                 .thenComparing(respondent -> respondent.summary().getCurrent())
                 .thenComparing(Respondent::getBrokerId, Comparator.reverseOrder()));
+  }
+
+  /**
+   * Returns the directories of the absent members, and then those of the voters. The member table
+   * no longer has a voter's directory once its broker has rejoined with an empty one.
+   */
+  Stream<BrokerIdentity> streamPossiblyMissingStorages() {
+    return Stream.concat(
+        absentMembers.stream().map(Member::identity),
+        findNewestSurvivor().stream().flatMap(newest -> newest.summary().getVotersList().stream()));
   }
 
   Optional<Respondent> findRespondent(Predicate<ShardReplicaSummary> filter) {

@@ -321,8 +321,8 @@ final class RecoveryFixture {
     return simulator.awaitResult(callback -> admin.manageBroker(request.build(), callback));
   }
 
-  /** Runs each unclean seal that the status advises, until the cluster is healthy. */
-  void followAdviceUntilHealthy() {
+  /** Runs each unclean seal that the status advises, until it reports nothing as unavailable. */
+  void followAdviceUntilAvailable() {
     Pattern advice = Pattern.compile("seal-unclean (\\S+) --range (\\d+)");
     runSeconds(20);
     for (int round = 0; round < 60; round++) {
@@ -337,11 +337,16 @@ final class RecoveryFixture {
           var range = new TopicRange(matcher.group(1), Integer.parseInt(matcher.group(2)));
           // The next round repeats a refused seal.
           var _ =
-              simulator.<Result<Empty>>awaitResult(callback -> admin.sealUncleanly(range, callback));
+              simulator.<Result<Empty>>awaitResult(
+                  callback -> admin.sealUncleanly(range, callback));
         }
       }
       runSeconds(3);
     }
+  }
+
+  void followAdviceUntilHealthy() {
+    followAdviceUntilAvailable();
     try {
       awaitHealth();
     } catch (AssertionError e) {

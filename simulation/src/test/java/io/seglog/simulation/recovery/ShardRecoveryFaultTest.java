@@ -160,8 +160,7 @@ class ShardRecoveryFaultTest {
     assertThat(completions).as("after the results %s", lastResults).hasSize(2);
   }
 
-  static Optional<SimulatedBroker> findCoordinator(
-      List<SimulatedBroker> brokers, Step step) {
+  static Optional<SimulatedBroker> findCoordinator(List<SimulatedBroker> brokers, Step step) {
     return brokers.stream()
         .filter(broker ->
             broker.findInstance().isPresent()

@@ -1,10 +1,5 @@
 package io.seglog.simulation.recovery;
 
-import io.seglog.protocol.message.ShardInventoryRequest;
-import io.seglog.protocol.message.ShardInventoryPage;
-import io.seglog.replication.recovery.ShardInventoryService;
-import io.seglog.server.recovery.ShardRecovery.Step;
-import io.seglog.protocol.Segments;
 import static io.seglog.simulation.recovery.RecoveryFixture.SMALL_SEGMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +7,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitOffsets;
@@ -26,10 +22,14 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ShardInventoryPage;
+import io.seglog.protocol.message.ShardInventoryRequest;
 import io.seglog.protocol.message.ShardRecoveryReport;
+import io.seglog.replication.recovery.ShardInventoryService;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.Broker;
+import io.seglog.server.recovery.ShardRecovery.Step;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.recovery.RecoveryFixture.Position;
 import java.time.Duration;
@@ -66,6 +66,8 @@ class ShardRecoveryTest {
     ShardRecoveryReport report = fixture.recoverShard().getReport();
 
     assertThat(report.getSourceMayLag()).isFalse();
+    assertThat(report.getMissingBrokerIdsList())
+        .hasSameElementsAs(lost.stream().map(SimulatedBroker::getId).toList());
     assertThat(report.getGapRangeCount()).isEqualTo(2);
     fixture.appendRecords(TOPIC, 2, 10);
     assertThat(fixture.acknowledgedIds.keySet())
@@ -143,13 +145,18 @@ class ShardRecoveryTest {
       for (int index = 0; index < broker.dataLoops().size(); index++) {
         Endpoint endpoint = Endpoint.ofDataLoop(broker.context().info(), index);
         fixture.<ShardInventoryPage>requireSuccess(callback ->
-            broker.getEventLoop().execute(() ->
-                broker.controlLoop().rpc().call(
-                    endpoint,
-                    ShardInventoryService.LIST_SHARD_INVENTORY,
-                    ShardInventoryRequest.getDefaultInstance(),
-                    Duration.ofSeconds(5).toNanos(),
-                    callback)));
+            broker
+                .getEventLoop()
+                .execute(() ->
+                    broker
+                        .controlLoop()
+                        .rpc()
+                        .call(
+                            endpoint,
+                            ShardInventoryService.LIST_SHARD_INVENTORY,
+                            ShardInventoryRequest.getDefaultInstance(),
+                            Duration.ofSeconds(5).toNanos(),
+                            callback)));
       }
     }
     int earlierCount = fixture.acknowledgedIds.size();
