@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.errors.RetriableException;
@@ -34,6 +35,10 @@ final class PendingProduce {
 
   static final Failure CONNECTION_CLOSING =
       Failures.create(ErrorCode.NOT_LEADER, "the broker is closing the connection");
+
+  private static final Failure EXPIRED_IN_PAUSE =
+      Failures.create(
+          ErrorCode.NOT_LEADER, "the request's timeout may have expired during a broker pause");
 
   private static final int MAX_RETRY_MILLIS = 10_000;
   private static final int UNACKNOWLEDGED_RETRY_MILLIS = 30_000;
@@ -156,12 +161,24 @@ final class PendingProduce {
       // The response may be discarded, and the client would then store the records again.
       return CONNECTION_CLOSING;
     }
+    if (mayReuseSequences() && mayHaveExpiredInPause()) {
+      // KafkaJS has retried it at another gateway, with keyless records in other partitions.
+      return EXPIRED_IN_PAUSE;
+    }
     if (producerId != BatchView.NO_PRODUCER_ID) {
       digest = SendDigests.computeDigest(producerId, appends);
     }
     return digest != null && responder.getFailedSends().checkRepartitioned(digest)
         ? EpochGuard.POSSIBLE_DUPLICATE
         : null;
+  }
+
+  private boolean mayHaveExpiredInPause() {
+    OptionalLong pauseStartNanos =
+        context.pauseDetector().findPauseStartNanos(call.getConnection());
+    return pauseStartNanos.isPresent()
+        && startNanos - pauseStartNanos.getAsLong()
+            >= TimeUnit.MILLISECONDS.toNanos(call.getRequest().timeout());
   }
 
   /**

@@ -156,6 +156,23 @@ class GatewayProduceTest {
     assertThat(topic.storedValues).containsOnlyOnce("third");
   }
 
+  /** After its timeout of 30 s, KafkaJS has sent records without a key to other partitions. */
+  @ParameterizedTest
+  @CsvSource({"25, NONE, 2", "35, NOT_LEADER_OR_FOLLOWER, 1"})
+  void storesNoRequestWhoseTimeoutHasExpiredInPauseOfGateway(
+      int pauseSeconds, Errors expectedError, int expectedCount) {
+    assertThat(produceBatch(createIdempotentBatch(0, 0, "a"))).isEqualTo(Errors.NONE);
+    ClusterFixture.setPaused(List.of(gateway), true);
+    sendBatch(createIdempotentBatch(0, 1, "b"), KAFKAJS_VERSION, -1);
+    fixture.runSeconds(pauseSeconds);
+
+    ClusterFixture.setPaused(List.of(gateway), false);
+
+    assertThat(awaitError()).isEqualTo(expectedError);
+    fixture.runSeconds(5);
+    assertThat(topic.storedValues).hasSize(expectedCount);
+  }
+
   @Test
   void leaderRefusesRenumberedCopyAndStoresOtherRecordsOfNewEpoch() {
     assertThat(produceBatch(createIdempotentBatch(0, 0, "a"))).isEqualTo(Errors.NONE);
