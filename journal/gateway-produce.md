@@ -81,3 +81,33 @@ Each asserted a deleted rule. Its replacement asserts the exact error, and where
 | `RetriedBatchMemoryTest.servesOtherTopicsWhileKafkaJsBatchesAwaitRecreation`, `StaleRouteHintTest.acknowledgesNoKafkaJsBatchForDeletedIdOfRouteHint` | The same runs with the retriable errors. |
 | `KafkaForwardingTest`: the resend after a gap, and the end of an idle connection | They use Produce 8 and librdkafka. `GatewayProduceTest` has Produce 7 and the gateway's open connection. |
 | `KafkaProtocolTest`, `KafkaFailoverTest` | Their wire client sends a software name. Every Produce version is checked both directly and through a gateway. |
+
+## Independent check
+
+A model that wrote none of the above read the code and ran real clients: the KafkaJS and kafka-python 2.0.2 producers above, idempotent kafka-python 2.3, aiokafka 0.10, librdkafka and
+Java (LZ4, zstd, snappy), and sarama 1.22 with `acks=0`. Each number is one run, on four cores of a busy host.
+
+| Find | Cause and change | Before | After | 0.3 |
+|---|---|---|---|---|
+| Batches without idempotence were reordered, also with `acks=all` and no retries | Each has its own assigned id, so a pipelined one was stored once the overload that had refused its predecessor ended. The leader now refuses the rest of the round (`RefusedRounds`). | Simulator: 1, 0 | 0, 1 | Not run |
+| Idempotent keyless KafkaJS records were stored twice after a pause of 34 s | The gateway stored the timed-out request when it resumed. It now refuses it. | 39 | 0 | 35 |
+| sarama lost `acks=0` records in the outage | Batches expired after 30 s although they delayed nothing. They now get 2 minutes. | 1,051 | 0 | 3, and 1,369 failed |
+| Keyless kafka-python without retries failed sends in the outage | Metadata gave stopped ranges a gateway. They have no leader again. | 963 | 505 | 192 |
+| aiokafka's retry of a removed batch failed at a new leader | It was compared like KafkaJS, although each of its connections sends ApiVersions 0. | Error | Acknowledged | By client id |
+
+Still worse than 0.3:
+
+- kafka-python queues records while the gateway holds its request for 10 s, and expires them itself after 30 s. An immediate error would fail sends in every short outage. With keys, 1,268 sends failed, and 1,130 on 0.3.
+- A pause of its gateway for 34 s failed 2,552 and 3,253 of its sends, and 5 on 0.3. No other broker has a request to answer.
+- Default KafkaJS repeats the stored part of a `send` whose retry succeeds: 7 records before these changes, 0 after, and 0 on 0.3. That depends on when the outage ends, and is not fixed. Only a final error or
+  a guess from equal records prevents it, and the application's own retry would repeat them too.
+- kafka-python 2.2 is taken to have Produce 7 and no handshake; it was not available. Accepting its retry by the replicated maximum timestamp was rejected: it would lose other records of a KafkaJS
+  producer that sets timestamps. A replicated checksum of each retained batch would decide it.
+
+What held: no acknowledged record was lost, and no other idempotent one repeated or reordered, in nine kills, three restarts, two decommissions, six pauses and two outages. Every idempotent duplicate
+was keyless and in another partition. The kills caused none, so those above were not reproduced. sarama lost 0 records in the decommissions and 1 in the restarts. 568 batches from the
+`lz4`, `zstd` and `gzip` tools, of 1 to 900,000 bytes and with 16 option sets, were accepted and read back. Full producer tables were only read: a gateway adds at most 256 ids to a range.
+
+Wrong guess: a sweep over the phases of an overload reordered nothing, because the overload outlasted a round trip. The test delays the refusal instead.
+
+The replaced tests are as strict as the new behavior allows. Three accept any retriable error, not an exact one. The simulator's unnamed client now sends ApiVersions 2, to keep the profile of KafkaJS.
