@@ -8,6 +8,8 @@ import io.seglog.security.policy.ScramVerifier;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the credentials of one peer against the current files. */
 public final class Authenticator {
@@ -57,10 +59,19 @@ public final class Authenticator {
             .formatted(Failures.quoteText(name)));
   }
 
-  /** Derives a key from {@code password}, which takes milliseconds, so do not call it on a loop. */
+  /**
+   * Derives keys from {@code password}, which takes milliseconds, so do not call it on a loop. It
+   * derives the same ones for every {@code name}, so that the time reveals no user.
+   */
   public Result<Login> authenticatePassword(String name, String password) {
-    ScramVerifier verifier = getVerifier(name, ScramMechanism.SCRAM_SHA_256);
-    return finishPasswordLogin(name, verifier, verifier.matchesPassword(password));
+    ScramVerifier matchingVerifier = null;
+    for (ScramMechanism mechanism : directory.users().getValue().getCoveringMechanisms()) {
+      ScramVerifier verifier = getVerifier(name, mechanism);
+      if (verifier.matchesPassword(password)) {
+        matchingVerifier = verifier;
+      }
+    }
+    return finishPasswordLogin(name, matchingVerifier);
   }
 
   public Result<ScramExchange> startScram(String mechanismName) {
@@ -80,20 +91,42 @@ public final class Authenticator {
         directory.users().getValue().findVerifier(name, mechanism), unmatchable);
   }
 
-  Result<Login> finishPasswordLogin(String name, ScramVerifier verifier, boolean passwordMatches) {
+  /** {@code verifier} is the one that the password matches, or null. */
+  Result<Login> finishPasswordLogin(String name, @Nullable ScramVerifier verifier) {
     // The message omits the name, because users type passwords into name fields.
     return checkLogin(
         new Login(
             name,
             () ->
-                passwordMatches
+                verifier != null
                     && verifier.equals(
                         directory.users().getValue().findVerifier(name, verifier.mechanism()))),
         "the user name or password is wrong");
   }
 
-  <T> Result<T> refusePeer(String reason) {
+  /** No file lists the principals of tokens, so only one with a rule may connect. */
+  Result<Login> finishTokenLogin(String name, BooleanSupplier isKeyListed, Login.Expiry expiry) {
+    return checkLogin(
+        new Login(
+            name,
+            () ->
+                isKeyListed.getAsBoolean()
+                    && !directory.rules().getValue().getGrants(name).isEmpty(),
+            expiry),
+        "access.conf has no rule for the token's principal " + name);
+  }
+
+  public <T> Result<T> refusePeer(String reason) {
     return Result.ofFailure(events.reportAuthenticationFailure(peer, reason));
+  }
+
+  /** Fails a login whose credential cannot be checked now, so that the peer should retry. */
+  <T> Result<T> deferPeer(String reason) {
+    return Result.ofFailure(events.reportDeferredLogin(peer, reason));
+  }
+
+  String getHost() {
+    return peer.host();
   }
 
   private Result<Login> checkLogin(Login login, String refusalReason) {

@@ -9,11 +9,16 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.tls.TlsPolicy;
+import io.seglog.security.oauth.JwksCache;
+import io.seglog.security.oauth.OAuthSettings;
+import io.seglog.security.oauth.TokenVerifier;
 import io.seglog.security.policy.Grant;
+import io.seglog.security.policy.TokenPrincipals;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -25,45 +30,78 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The security state of one broker. All of it comes from local files, so it depends on no shard.
+ * The security state of one broker. It comes from local files and the keys of tokens, so it depends on no shard.
  */
 public final class BrokerSecurity implements TlsPolicy {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long EVICTION_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final SecurityDirectory directory;
   private final Clock clock;
   private final SecurityEvents events;
   private final Map<String, Principal> principalsByName = new HashMap<>();
+  private final Set<String> idleNames = new HashSet<>();
+  private final Function<String, Executor> createWorker;
+  private final @Nullable JwksCache tokenKeys;
+  private final SaslMechanisms mechanisms;
   private final SharedTopicNames topicNames;
   private final Set<PeerSession> sessions = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ConnectionLimiter connectionLimiter;
 
-  /** Reads the files in {@code path}, which blocks. */
+  /** Reads the files in {@code security.dir}, which blocks. */
   public BrokerSecurity(
-      Path path, String advertisedHost, Clock clock, Metrics metrics, MemoryTree memory)
+      Settings settings,
+      String advertisedHost,
+      Clock clock,
+      Metrics metrics,
+      MemoryTree memory,
+      Function<String, Executor> createWorker)
       throws IOException {
     topicNames = new SharedTopicNames(memory);
     this.clock = clock;
+    this.createWorker = createWorker;
+    Path path = Path.of(settings.getValue(SecuritySettings.DIRECTORY));
     directory = SecurityDirectory.readFrom(path, advertisedHost);
     events = new SecurityEvents(clock, metrics);
     metrics.registerGauge(
         "security_invalid_files",
         "Security files whose latest content was refused.",
         directory::countInvalidFiles);
+    tokenKeys =
+        settings.getValue(OAuthSettings.JWKS).isEmpty()
+            ? null
+            : JwksCache.fromSettings(settings, path, clock, metrics);
+    mechanisms =
+        new SaslMechanisms(
+            tokenKeys == null ? null : new TokenVerifier(settings, tokenKeys, clock),
+            clock,
+            createWorker);
   }
 
-  /** Polls the files on {@code worker} from now on. Call this on {@code eventLoop}. */
-  public void watchFiles(EventLoop eventLoop, Executor worker) {
-    eventLoop.schedule(
-        POLL_INTERVAL_NANOS,
-        () ->
-            worker.execute(() -> {
-              pollFiles();
-              eventLoop.execute(() -> watchFiles(eventLoop, worker));
-            }));
+  /** Polls the files and the keys of tokens from now on. Call this on {@code eventLoop}. */
+  public void startPolling(EventLoop eventLoop) {
+    repeatOnWorker(eventLoop, createWorker.apply("security-reload"), this::pollFiles);
+    JwksCache keys = tokenKeys;
+    if (keys != null) {
+      // A slow download must not delay a revocation in the files.
+      repeatOnWorker(
+          eventLoop,
+          createWorker.apply("security-jwks"),
+          () -> {
+            if (keys.pollSource()) {
+              revokeSessions(Set.of());
+            }
+          });
+      eventLoop.scheduleRepeating(EVICTION_INTERVAL_NANOS, this::evictIdleTokenPrincipals);
+    }
+  }
+
+  public SaslMechanisms getMechanisms() {
+    return mechanisms;
   }
 
   /** Returns {@code environment} with TLS on every connection and a signature on every datagram. */
@@ -88,6 +126,7 @@ public final class BrokerSecurity implements TlsPolicy {
   }
 
   public synchronized Principal getPrincipal(Login login) {
+    idleNames.remove(login.principalName());
     return principalsByName.computeIfAbsent(
         login.principalName(),
         name -> new Principal(name, directory.rules().getValue(), clock, events));
@@ -165,17 +204,45 @@ public final class BrokerSecurity implements TlsPolicy {
    * the loss of any grant closes the principal's connections.
    */
   void pollFiles() {
-    if (!directory.pollFiles()) {
-      return;
+    if (directory.pollFiles()) {
+      revokeSessions(applyRules());
+      events.reloads.increment();
     }
-    Set<Principal> restrictedPrincipals = applyRules();
+  }
+
+  /**
+   * Forgets the token principals that had no connection at two calls and no login between them. No
+   * file bounds their number.
+   */
+  private synchronized void evictIdleTokenPrincipals() {
+    principalsByName
+        .values()
+        .removeIf(principal ->
+            TokenPrincipals.isTokenPrincipal(principal.getName())
+                && principal.getConnectionCount() == 0
+                && !idleNames.add(principal.getName()));
+    idleNames.retainAll(principalsByName.keySet());
+  }
+
+  private static void repeatOnWorker(EventLoop eventLoop, Executor worker, Runnable task) {
+    eventLoop.schedule(
+        POLL_INTERVAL_NANOS,
+        () ->
+            worker.execute(() -> {
+              task.run();
+              eventLoop.execute(() -> repeatOnWorker(eventLoop, worker, task));
+            }));
+  }
+
+  private void revokeSessions(Set<Principal> restrictedPrincipals) {
     for (PeerSession session : sessions) {
-      if ((restrictedPrincipals.contains(session.getPrincipal()) || !session.isLoginValid())
+      Principal principal = session.getPrincipal();
+      if (((principal != null && restrictedPrincipals.contains(principal))
+              || !session.isLoginValid())
           && session.revokeSession()) {
         events.revokedConnections.increment();
       }
     }
-    events.reloads.increment();
   }
 
   private synchronized Set<Principal> applyRules() {
@@ -189,7 +256,7 @@ public final class BrokerSecurity implements TlsPolicy {
   }
 
   private PeerSession registerSession(Login login, @Nullable Principal principal) {
-    var session = new PeerSession(login, principal, sessions::remove);
+    var session = new PeerSession(login, principal, events, sessions::remove);
     sessions.add(session);
     // A reload between the authentication and the registration has not seen this session.
     if (!session.isLoginValid()) {

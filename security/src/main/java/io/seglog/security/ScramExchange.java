@@ -83,7 +83,7 @@ public final class ScramExchange {
             Base64.getDecoder().decode(fields.group("proof")),
             sent.transcript + "," + fields.group("signed"));
     Result<Login> result =
-        authenticator.finishPasswordLogin(sent.name, sent.verifier, signature != null);
+        authenticator.finishPasswordLogin(sent.name, signature == null ? null : sent.verifier);
     if (result.isSuccess()) {
       login = result.getValue();
     }

@@ -23,6 +23,7 @@ final class SecurityEvents {
   final LongAdder revokedConnections;
   final LongAdder reloads;
   private final LongAdder authenticationFailures;
+  private final LongAdder deferredLogins;
   private final LongAdder denials;
   private final RateLimiter logLimiter;
 
@@ -32,6 +33,10 @@ final class SecurityEvents {
         metrics.registerCounter(
             "security_authentication_failures",
             "Failed TLS handshakes, refused credentials and unsigned datagrams.");
+    deferredLogins =
+        metrics.registerCounter(
+            "security_deferred_logins",
+            "Logins closed unchecked, because too many waited or a token's key was unavailable.");
     denials = metrics.registerCounter("security_denials", "Requests that no access rule allows.");
     quotaDelays =
         metrics.registerCounter(
@@ -54,6 +59,14 @@ final class SecurityEvents {
       LOG.warn("authentication with {} failed: {}", peer, reason);
     }
     return Failures.create(ErrorCode.AUTHENTICATION_FAILED, reason);
+  }
+
+  Failure reportDeferredLogin(Address peer, String reason) {
+    deferredLogins.increment();
+    if (logLimiter.tryTakeToken() == 0) {
+      LOG.warn("closing the connection to {} without checking its login: {}", peer, reason);
+    }
+    return Failures.create(ErrorCode.OVERLOADED, reason);
   }
 
   Failure reportDenial(String message) {

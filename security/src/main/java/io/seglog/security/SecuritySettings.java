@@ -3,9 +3,11 @@ package io.seglog.security;
 import io.seglog.protocol.Failures;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
+import io.seglog.security.oauth.OAuthSettings;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The broker settings of TLS, authentication and access control. */
 public final class SecuritySettings {
@@ -21,7 +23,7 @@ public final class SecuritySettings {
           "Whether a broker without security may listen beyond loopback. Whoever reaches its ports"
               + " can then read, change and delete everything.");
 
-  public static final List<Setting<?>> ALL = List.of(DIRECTORY, ALLOW_UNAUTHENTICATED);
+  public static final List<Setting<?>> ALL = Stream.concat(Stream.of(DIRECTORY, ALLOW_UNAUTHENTICATED), OAuthSettings.ALL.stream()).toList();
 
   private SecuritySettings() {}
 

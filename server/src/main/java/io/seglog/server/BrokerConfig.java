@@ -14,6 +14,7 @@ import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.config.SettingsFile;
 import io.seglog.security.SecuritySettings;
+import io.seglog.security.oauth.OAuthSettings;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,6 +61,7 @@ public final class BrokerConfig {
         throw new IllegalArgumentException(file + " must set " + setting.key());
       }
     }
+    OAuthSettings.requireCompleteSettings(settings, SecuritySettings.DIRECTORY);
     SecuritySettings.requireSafeListener(settings, settings.getValue(BrokerSettings.LISTEN_HOST));
     for (Setting<String> directory :
         List.of(BrokerSettings.DATA_DIRECTORY, SecuritySettings.DIRECTORY)) {

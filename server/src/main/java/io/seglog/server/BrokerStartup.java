@@ -32,7 +32,6 @@ import io.seglog.server.operations.OperatorServices;
 import io.seglog.server.recovery.ShardRecoveryService;
 import io.seglog.server.usage.UsageServices;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -101,18 +100,18 @@ final class BrokerStartup {
   }
 
   private @Nullable BrokerSecurity startSecurity() throws IOException {
-    String directory = settings.getValue(SecuritySettings.DIRECTORY);
-    if (directory.isEmpty()) {
+    if (settings.getValue(SecuritySettings.DIRECTORY).isEmpty()) {
       return null;
     }
     var security =
         new BrokerSecurity(
-            Path.of(directory),
+            settings,
             BrokerConfig.getAdvertisedHost(settings),
             controlEnvironment.clock(),
             controlEnvironment.metrics(),
-            controlEnvironment.memory());
-    security.watchFiles(controlEnvironment.eventLoop(), host.createWorker("security-reload"));
+            controlEnvironment.memory(),
+            host::createWorker);
+    security.startPolling(controlEnvironment.eventLoop());
     return security;
   }
 

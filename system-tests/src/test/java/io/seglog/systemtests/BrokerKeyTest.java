@@ -3,6 +3,7 @@ package io.seglog.systemtests;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.system.SystemHost;
@@ -60,11 +61,11 @@ class BrokerKeyTest {
     try (var host = new SystemHost(Throwable::printStackTrace)) {
       var _ =
           new BrokerSecurity(
-              files.getFile(""),
+              new Settings(files.getBrokerSettings()),
               advertisedHost,
               host.createEnvironment("test").clock(),
               new Metrics(),
-              new MemoryTree(new Metrics()));
+              new MemoryTree(new Metrics()), _ -> Runnable::run);
     }
   }
 }

@@ -17,6 +17,7 @@ import io.seglog.protocol.message.PingResponse;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
@@ -185,7 +186,7 @@ class PeerSessionTest {
     caller = callerSecurity.secureEnvironment(plainCaller);
     caller
         .eventLoop()
-        .execute(() -> callerSecurity.watchFiles(plainCaller.eventLoop(), Runnable::run));
+        .execute(() -> callerSecurity.startPolling(plainCaller.eventLoop()));
 
     Environment plainServer = host.createEnvironment("server");
     BrokerSecurity security = readSecurity(serverFiles, plainServer);
@@ -217,11 +218,11 @@ class PeerSessionTest {
   private static BrokerSecurity readSecurity(SecurityFiles files, Environment environment)
       throws IOException {
     return new BrokerSecurity(
-        files.getFile(""),
+        new Settings(files.getBrokerSettings()),
         "127.0.0.1",
         environment.clock(),
         new Metrics(),
-        new MemoryTree(new Metrics()));
+        new MemoryTree(new Metrics()), _ -> Runnable::run);
   }
 
   private CompletableFuture<Result<PingResponse>> sendPing(Hello hello) {

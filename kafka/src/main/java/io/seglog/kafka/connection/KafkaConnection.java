@@ -143,6 +143,11 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     this.guard = guard;
   }
 
+  /** Changes the size limit of the frames before {@link #setAuthenticated}. */
+  public void setMaxFrameBytes(int maxFrameBytes) {
+    connection.setMaxFrameBytes(maxFrameBytes);
+  }
+
   /** Lifts the size limit of the handshake, and applies the quotas of the client's principal. */
   public void setAuthenticated(TopicAuthorizer authorizer) {
     this.authorizer = authorizer;

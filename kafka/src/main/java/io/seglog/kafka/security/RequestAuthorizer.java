@@ -10,7 +10,6 @@ import io.seglog.security.policy.ResourceKind;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
@@ -42,8 +41,6 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.SaslAuthenticateRequestData;
-import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -112,10 +109,7 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
 
   private Errors checkRequest(AbstractRequest request) {
     return switch (request.data()) {
-      case ApiVersionsRequestData _,
-          SaslHandshakeRequestData _,
-          SaslAuthenticateRequestData _,
-          DescribeClusterRequestData _,
+      case DescribeClusterRequestData _,
           InitProducerIdRequestData _,
           FindCoordinatorRequestData _,
           ListGroupsRequestData _ ->

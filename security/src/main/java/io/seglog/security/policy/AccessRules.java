@@ -37,8 +37,9 @@ public final class AccessRules {
     return rules;
   }
 
+  /** A token gets no grant of {@code *}, which stands for the principals of the user file. */
   public List<Grant> getGrants(String principal) {
-    return Stream.of(principal, WILDCARD)
+    return Stream.of(principal, getWildcard(principal))
         .flatMap(name -> grantsByPrincipal.getOrDefault(name, List.of()).stream())
         .toList();
   }
@@ -55,11 +56,14 @@ public final class AccessRules {
                 .distinct()
                 .toList()));
     writeGrantsByPrincipal.remove(WILDCARD);
+    writeGrantsByPrincipal.remove(TokenPrincipals.WILDCARD);
     return writeGrantsByPrincipal;
   }
 
+  /** The limits of {@code *} also apply to a token, unless a more specific line replaces them. */
   public Quota getQuota(String principal) {
     var limitsByKey = new HashMap<>(limitsByPrincipal.getOrDefault(WILDCARD, Map.of()));
+    limitsByKey.putAll(limitsByPrincipal.getOrDefault(getWildcard(principal), Map.of()));
     limitsByKey.putAll(limitsByPrincipal.getOrDefault(principal, Map.of()));
     return Quota.fromLimits(limitsByKey);
   }
@@ -70,8 +74,7 @@ public final class AccessRules {
       throw new IllegalArgumentException(
           "expected \"allow PRINCIPAL PERMISSIONS RESOURCE\" or \"quota PRINCIPAL KEY=VALUE...\"");
     }
-    String principal =
-        words.get(1).equals(WILDCARD) ? WILDCARD : PolicyFile.parsePrincipal(words.get(1));
+    String principal = parsePrincipal(words.get(1));
     if (isGrant) {
       addGrants(
           principal,
@@ -81,6 +84,24 @@ public final class AccessRules {
     } else {
       words.subList(2, words.size()).forEach(word -> addLimit(principal, word));
     }
+  }
+
+  private static String getWildcard(String principal) {
+    return TokenPrincipals.isTokenPrincipal(principal) ? TokenPrincipals.WILDCARD : WILDCARD;
+  }
+
+  private static String parsePrincipal(String word) {
+    if (word.equals(getWildcard(word))) {
+      return word;
+    }
+    if (!TokenPrincipals.isTokenPrincipal(word)) {
+      return PolicyFile.parsePrincipal(word);
+    }
+    if (!TokenPrincipals.isValidSubject(word.substring(TokenPrincipals.PREFIX.length()))) {
+      throw new IllegalArgumentException(
+          TokenPrincipals.PREFIX + " must be followed by * or " + TokenPrincipals.SUBJECT_FORM);
+    }
+    return word;
   }
 
   private void addGrants(

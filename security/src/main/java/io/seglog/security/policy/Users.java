@@ -5,7 +5,9 @@ import com.ongres.scram.common.ScramMechanism;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +24,7 @@ public final class Users {
 
   private final Map<String, Map<ScramMechanism, ScramVerifier>> verifiersByName = new HashMap<>();
   private final Set<String> certificateNames = new HashSet<>();
+  private final Set<ScramMechanism> coveringMechanisms = EnumSet.of(ScramMechanism.SCRAM_SHA_256);
 
   private Users() {}
 
@@ -49,6 +52,11 @@ public final class Users {
     return verifiersByName.getOrDefault(name, Map.of()).get(mechanism);
   }
 
+  /** Returns mechanisms of which each user with a password has at least one verifier. */
+  public Set<ScramMechanism> getCoveringMechanisms() {
+    return Collections.unmodifiableSet(coveringMechanisms);
+  }
+
   public boolean acceptsCertificate(String name) {
     return certificateNames.contains(name);
   }
@@ -72,6 +80,9 @@ public final class Users {
               "principal " + name + " has two " + verifier + " credentials");
         }
       }
+    }
+    if (!verifiers.containsKey(ScramMechanism.SCRAM_SHA_256)) {
+      coveringMechanisms.addAll(verifiers.keySet());
     }
   }
 }
