@@ -34,7 +34,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The security state of one broker. It comes from local files and the keys of tokens, so it depends on no shard.
+ * The security state of one broker. It comes from local files and the keys of tokens, so it depends
+ * on no shard.
  */
 public final class BrokerSecurity implements TlsPolicy {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

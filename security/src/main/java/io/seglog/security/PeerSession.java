@@ -14,7 +14,11 @@ public final class PeerSession {
   private final Consumer<PeerSession> closeListener;
   private final CompletableFuture<Boolean> revocation = new CompletableFuture<>();
 
-  PeerSession(Login login, @Nullable Principal principal, SecurityEvents events, Consumer<PeerSession> closeListener) {
+  PeerSession(
+      Login login,
+      @Nullable Principal principal,
+      SecurityEvents events,
+      Consumer<PeerSession> closeListener) {
     this.login = login;
     this.events = events;
     this.principal = principal;

@@ -82,8 +82,8 @@ public final class SaslMechanisms {
   }
 
   /**
-   * A refusal skips the error challenge of RFC 7628, which KafkaJS would take for a success. Kafka's
-   * response has an error code of its own.
+   * A refusal skips the error challenge of RFC 7628, which KafkaJS would take for a success.
+   * Kafka's response has an error code of its own.
    */
   private void checkToken(
       TokenVerifier verifier,

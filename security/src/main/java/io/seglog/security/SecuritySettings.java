@@ -23,7 +23,9 @@ public final class SecuritySettings {
           "Whether a broker without security may listen beyond loopback. Whoever reaches its ports"
               + " can then read, change and delete everything.");
 
-  public static final List<Setting<?>> ALL = Stream.concat(Stream.of(DIRECTORY, ALLOW_UNAUTHENTICATED), OAuthSettings.ALL.stream()).toList();
+  public static final List<Setting<?>> ALL =
+      Stream.concat(Stream.of(DIRECTORY, ALLOW_UNAUTHENTICATED), OAuthSettings.ALL.stream())
+          .toList();
 
   private SecuritySettings() {}
 

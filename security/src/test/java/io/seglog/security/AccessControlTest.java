@@ -23,6 +23,7 @@ import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.GossipKeys;
+import io.seglog.security.policy.Grant;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import io.seglog.security.policy.ScramVerifier;
@@ -79,9 +80,33 @@ class AccessControlTest {
     assertThat(alice.checkClusterAccess(Permission.DESCRIBE)).isNotNull();
   }
 
+  @Test
+  void separatesRulesOfTokensFromThoseOfUsers() throws IOException {
+    AccessRules rules =
+        AccessRules.readFrom(
+            writeFile(
+                """
+                allow alice read topic user
+                allow * read topic all-users
+                allow oauth:alice read topic token
+                allow oauth:* read topic all-tokens
+                quota * connections=5 create.rate=6
+                quota oauth:* create.rate=7
+                """));
+    assertThat(rules.getGrants("alice")).map(Grant::name).containsExactly("user", "all-users");
+    assertThat(rules.getGrants("oauth:alice"))
+        .map(Grant::name)
+        .containsExactly("token", "all-tokens");
+    assertThat(rules.getQuota("alice").creationRate()).isEqualTo(6);
+    assertThat(rules.getQuota("oauth:alice").creationRate()).isEqualTo(7);
+    assertThat(rules.getQuota("oauth:alice").connectionCount()).isEqualTo(5);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "allow oauth: read topic a",
+        "allow oauth:team-* read topic a",
         "deny alice read topic a",
         "allow alice read topic",
         "allow alice read topic a b",
@@ -111,6 +136,7 @@ class AccessControlTest {
         "hunter2",
         "alice hunter2",
         "hunter2! alice",
+        "oauth:hunter2 certificate",
         "alice SCRAM-SHA-256$4096:hunter2$hunter2:hunter2"
       })
   void quotesNoSecretOfAnInvalidLine(String line) throws IOException {

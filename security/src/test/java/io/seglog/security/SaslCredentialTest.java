@@ -78,6 +78,7 @@ class SaslCredentialTest {
   private static @Nullable String formatFields(@Nullable SaslCredential credential) {
     return credential == null
         ? null
-        : String.join("/", credential.authorizationId(), credential.userName(), credential.secret());
+        : String.join(
+            "/", credential.authorizationId(), credential.userName(), credential.secret());
   }
 }

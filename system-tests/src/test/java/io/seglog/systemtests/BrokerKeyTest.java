@@ -65,7 +65,8 @@ class BrokerKeyTest {
               advertisedHost,
               host.createEnvironment("test").clock(),
               new Metrics(),
-              new MemoryTree(new Metrics()), _ -> Runnable::run);
+              new MemoryTree(new Metrics()),
+              _ -> Runnable::run);
     }
   }
 }

@@ -40,10 +40,14 @@ final class IdentityProvider implements AutoCloseable {
   IdentityProvider(SecurityFiles files) throws IOException {
     Map<String, String> tlsConfig =
         Map.of(
-            SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG, "PEM",
-            SslConfigs.SSL_TRUSTSTORE_LOCATION_CONFIG, files.getFile("ca.pem").toString(),
-            SslConfigs.SSL_KEYSTORE_TYPE_CONFIG, "PEM",
-            SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG, files.getFile("broker.pem").toString());
+            SslConfigs.SSL_TRUSTSTORE_TYPE_CONFIG,
+            "PEM",
+            SslConfigs.SSL_TRUSTSTORE_LOCATION_CONFIG,
+            files.getFile("ca.pem").toString(),
+            SslConfigs.SSL_KEYSTORE_TYPE_CONFIG,
+            "PEM",
+            SslConfigs.SSL_KEYSTORE_LOCATION_CONFIG,
+            files.getFile("broker.pem").toString());
     try (var factory = new DefaultSslEngineFactory()) {
       factory.configure(
           new AbstractConfig(new ConfigDef().withClientSslSupport(), tlsConfig, false).values());

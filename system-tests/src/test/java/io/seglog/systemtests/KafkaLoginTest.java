@@ -172,7 +172,9 @@ class KafkaLoginTest {
             .isEqualTo(offset);
       }
       var valuesByName = new HashMap<String, Object>();
-      producer.metrics().forEach((name, metric) -> valuesByName.put(name.name(), metric.metricValue()));
+      producer
+          .metrics()
+          .forEach((name, metric) -> valuesByName.put(name.name(), metric.metricValue()));
       assertThat(valuesByName)
           .containsEntry("failed-reauthentication-total", 0.0)
           .containsEntry("record-retry-total", 0.0)
@@ -289,7 +291,10 @@ class KafkaLoginTest {
     RawClient() throws IOException {
       int port = Integer.parseInt(broker.kafkaAddress().replaceAll(".*:", ""));
       socket =
-          provider.tlsContext.getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), port);
+          provider
+              .tlsContext
+              .getSocketFactory()
+              .createSocket(InetAddress.getLoopbackAddress(), port);
       socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
     }
 

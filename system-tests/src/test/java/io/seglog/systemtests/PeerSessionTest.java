@@ -184,9 +184,7 @@ class PeerSessionTest {
     Environment plainCaller = host.createEnvironment("caller");
     BrokerSecurity callerSecurity = readSecurity(callerFiles, plainCaller);
     caller = callerSecurity.secureEnvironment(plainCaller);
-    caller
-        .eventLoop()
-        .execute(() -> callerSecurity.startPolling(plainCaller.eventLoop()));
+    caller.eventLoop().execute(() -> callerSecurity.startPolling(plainCaller.eventLoop()));
 
     Environment plainServer = host.createEnvironment("server");
     BrokerSecurity security = readSecurity(serverFiles, plainServer);
@@ -222,7 +220,8 @@ class PeerSessionTest {
         "127.0.0.1",
         environment.clock(),
         new Metrics(),
-        new MemoryTree(new Metrics()), _ -> Runnable::run);
+        new MemoryTree(new Metrics()),
+        _ -> Runnable::run);
   }
 
   private CompletableFuture<Result<PingResponse>> sendPing(Hello hello) {

@@ -130,7 +130,8 @@ class TokenVerifierTest {
         .contains("is not a signed");
     assertThat(describeResult(signToken(createKey("first"), CLAIMS))).contains("wrong signature");
     assertThat(
-            describeResult(parts[0] + "." + encodeJson(CLAIMS.replace("'a'", "'b'")) + "." + parts[2]))
+            describeResult(
+                parts[0] + "." + encodeJson(CLAIMS.replace("'a'", "'b'")) + "." + parts[2]))
         .contains("wrong signature");
   }
 
