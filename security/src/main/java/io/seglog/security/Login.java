@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Login(String principalName, BooleanSupplier validity, @Nullable Expiry expiry) {
   /**
+   * The end of a session.
+   *
    * @param lifetimeMillis the time within which the client should reauthenticate
    * @param endNanos when the broker stops accepting requests, which is no earlier
    */

@@ -30,6 +30,8 @@ public final class JwksCache {
   private static final long MIN_REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /**
+   * The keys after a refresh.
+   *
    * @param refreshStartNanos when the last completed refresh started
    * @param isStale whether it failed, so that {@code keys} are older
    */

@@ -42,6 +42,8 @@ public final class TokenVerifier {
           JWSAlgorithm.ES512);
 
   /**
+   * A valid token.
+   *
    * @param subject the value of the principal claim
    * @param lifetime the time until the token is refused, which includes {@code clockSkew}
    * @param isKeyListed whether the current keys still include the one that signed it
