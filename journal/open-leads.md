@@ -10,7 +10,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Read: a stale copy of a group with members is not merged with a later one, and could hide its reads.
 - Read: a quota's measuring broker whose clock is ahead can ignore another one's estimates for as long as the skew. Each change of the measurement's sources drops one interval's growth.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
-- Seen once: two cooperative librdkafka groups that used batch `consume()` missed one or two records. With `poll()` none did. Two more checks saw the same with librdkafka 2.0.2.
+- Reproduced, and not Seglog's: librdkafka 2.0.2 groups that use batch `consume()` miss records at rebalances, 5 to 8% on Kafka 4.4 and 5 to 6% on Seglog. With `poll()` none do. See [the runs](start-positions.md#batch-consume-in-librdkafka).
 - Seen: three overloaded runs lacked 1 to 3 large `acks=0` records 10 s after their burst, without a warning. Six runs that counted after 30 s had all.
 - Seen once, and not repeated: status was healthy 27 s into the hang of a disk. Later runs named the broker within 5 s, idle and under load.
 - Read: a copy of a group without topics restores departed members until their sessions time out, if the coordinator crashes before it has discarded that copy, or if the broker that saw them depart does not answer.

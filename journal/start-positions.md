@@ -48,9 +48,7 @@ Five brokers, two killed for about 50 s. Each member has `latest`, and reads an 
 
 The cost is in bold: `commitSync` retries until the shard returns or its own timeout ends. A final error would end the wait, but it also makes the member drop its positions.
 
-**What remains.** If a member joins or leaves a classic group during the outage, the group must rebalance, and the topic is then unassignable. A `latest` member of those libraries skips the rest of the outage in a range with
-neither a commit nor a start. Kafka applies `latest` again in the same rebalance, but skips only what arrives during it. Matching that would need offsets from the coordinator's memory, which another coordinator may have outdated,
-or no rebalance at all, which would stop the healthy topics of a failed member. `keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage` is still expected to fail.
+If a member joins or leaves a classic group during the outage, the group must rebalance. [The independent check](#what-remains-in-an-outage) has the result.
 
 Wrong guesses:
 
@@ -91,3 +89,72 @@ Each topic costs one more command and three fewer reads. The difference in time 
 | `keepsPositionInRangeWithEarlierRecordAfterCoordinatorCrash`, which was expected to fail | A member no longer joins again after a crash (`StoredMembersTest`). One that does gets no offset, as on Kafka: `returnsNoOffsetInRangeWithEarlierRecordToMemberThatJoinsAgain`. |
 | `ExternalCommitTest.refusesCommitOfFencedJavaMemberToRecreatedTopic` | The restored member leaves first. |
 | `LatestStartTest.startsAtEndIfCoordinatorOmitsRangeCount` | Deleted with the client's code for coordinators of 0.1 |
+
+## Independent check
+
+A model that wrote none of the above read the code, and tested it in the simulator and on real processes.
+
+| Find | Fix | Test |
+|---|---|---|
+| "An assignment awaits its offsets" was one flag per topic. Any client's fetch cleared it, and a new coordinator started without it. A new owner then got no rebalance, and read none of its topics for the whole outage. | The flag is per member, and a fetch belongs to the member whose heartbeats use its connection. | `rebalancesForNewOwnerAfterFetchOfAnotherClient` |
+| An `earliest` member got the end that a `latest` KafkaJS member had listed, as in a rolling deployment, and skipped the history. Lag monitors saw it as a commit. | OffsetFetch omits such a start. The member's ListOffsets for the end returns it. | `givesListedEndOnlyToOwnerThatListsEnd`, `givesListedEndToNoLagMonitor` |
+| A rebalance in an outage took the topic from cooperative members, which on Kafka keep their positions. | They keep the ranges that they own, and get no others of that topic. | `leavesOnlyOwnedRangesWithCooperativeMemberInRebalance` |
+| A cooperative member's commit during a revocation got the retryable refusal, which delays its next join. | That refusal is final. | `refusesCommitOfRevokingCooperativeMemberFinally` |
+| Kafka refuses a removed Java member's commit under a deleted topic's id, and Seglog had no OffsetCommit 10. | See below. | `CommitByTopicIdTest`, `removedJavaMemberCannotCommitWithIdOfDeletedTopic` on both systems |
+
+Wrong guess: I first replaced only a partition's first ListOffsets result. The simulator passed, and the real KafkaJS skipped 100 of 100 records, because each of its fetchers lists the partition.
+
+**Still open.** For 45 s after a fault, OffsetFetch returns a listed end to every member, because KafkaJS may then list on another broker than the one that has seen its OffsetFetch. A group whose policy changes to `earliest`
+in that time skips the history of a range without a commit (`givesListedEndToNoEarliestMemberSoonAfterFault`, expected to fail). Omitting it then too would make unchanged `latest` groups skip after faults, which is far more common.
+
+Read, and left as it is: a KafkaJS restart more than 45 s after a fault, and a recreation after its marker was evicted, both apply `latest` as Kafka does. A shard recovery can lose a start as it can a commit.
+
+### OffsetCommit 10
+
+| Source of an id's name | Assessment |
+|---|---|
+| A lookup per commit | A shard read per topic, and a wait for a dead shard |
+| A cache of lookups | Empty after a coordinator change in an outage, so the member would never get the final refusal that lets its healthy topics proceed |
+| **The group's tracked topics, by the name hash in the id, and else a lookup** | Chosen. It also names a deleted id, so that a member's refusal stays final. Java retries `UNKNOWN_TOPIC_ID`, and would succeed once it had the new id. |
+
+### What remains in an outage
+
+Five brokers, two killed for about 70 s. Each group has `latest`, and reads an affected and a healthy topic with one earlier record. A second member joins after 15 s, and each topic then gets 100 records. One run per column:
+
+| Member | Skipped if the new member reads only the healthy topic | If it reads both | Healthy records read in the outage |
+|---|---|---|---|
+| Java 4.4, KIP-848 | 0 | 0 | 100 |
+| librdkafka 2.0.2, cooperative | 0 | 0 | 100 |
+| Java 4.4, cooperative | 0 | **100**, because the range moved | 100 |
+| KafkaJS 2.2.4 | Not run | 0 | 100 |
+| librdkafka 2.0.2, eager | **100** | **100** | 100 |
+| kafka-python 2.3 and aiokafka, without commits | Not run; 0 without a new member | **100** | 100 |
+
+An eager member of any library but KafkaJS, and any new owner of a range, still skip the rest of the outage in a range with neither a commit nor a start. This is a limit of a system with G4 and G6, and no fix:
+
+1. G4 needs the rebalance, because the healthy topics of a member that has joined or failed must get their owners. An eager member drops all its positions in it.
+2. It gets a position only from OffsetFetch. Without the shard, no coordinator can know that no other has committed, so "no offset" could be a wrong answer. G4 demands a retryable refusal.
+3. After the outage, only the start offset is right for `earliest`, and it would give a `latest` member the whole history. No request of these libraries has the policy, and their ListOffsets and Fetch name no group.
+
+Kafka has the same limit where its offsets are unavailable. With the coordinator's broker paused, a Java member that took over a partition skipped all 10 records of the outage (`latestSuccessorSkipsRecordsWhileOffsetsAreUnavailable`).
+There, staying members keep their positions, because the whole group cannot rebalance, which G4 forbids. `keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage` stays expected to fail.
+
+The blocked `commitSync` cannot be avoided either. Java 4.4 has four reactions to a commit's result: success would be a silent accept, a retriable error blocks, a membership error makes it join again and skip, and any other error is thrown as fatal.
+The block replaces a loss of 0.3, and only members that commit explicit offsets meet it, because `commitSync()` without arguments leaves no range uncommitted.
+
+### Batch consume in librdkafka
+
+confluent-kafka with librdkafka 2.0.2, `earliest` and automatic commits, without any fault. Each group read about 19,000 records of 12 partitions in 100 s, while one of its one to four members joined or left every 5 s.
+
+| Call | Assignor | Missed per group, Kafka 4.4 with one broker | Seglog with three |
+|---|---|---|---|
+| `consume(100, 0.5)` | cooperative-sticky | 998, 1,184, 1,194, 1,559 | 939, 1,062, 1,141, 1,142 |
+| `consume(100, 0.5)` | range | 382 | 560 |
+| `poll(0.5)` | cooperative-sticky | 0, 0 | 0, 0 |
+
+The loss depends on the call and not on the broker. Later releases of librdkafka were not tried.
+
+### Changed tests
+
+The replacements above assert the same offsets as before, or the result that Kafka gives. `givesUpUnknownPositionOnlyForFetchOfNewOwner` sent the new owner's fetch on a connection of its own, which no member does.
+It now sends both, and also checks that the other connection's fetch causes no rebalance.
