@@ -38,7 +38,7 @@ public final class WireClient implements AutoCloseable {
   }
 
   /** Connects with a software name, so that the broker does not act as the client's gateway. */
-  static WireClient connectNamed(TestCluster cluster, int brokerId) {
+  public static WireClient connectNamed(TestCluster cluster, int brokerId) {
     var client = new WireClient(cluster, brokerId);
     client.callApi(createHandshake(), 3);
     return client;

@@ -77,7 +77,7 @@ class GroupApiVersionsTest {
     String name = "version-" + maxVersion;
     cluster.getAdmin().createTopic(name, 1, Map.of()).join();
     int coordinatorId = CheckedGroup.findCoordinator(cluster, name, name);
-    try (var connection = new WireClient(cluster, coordinatorId)) {
+    try (var connection = WireClient.connectNamed(cluster, coordinatorId)) {
       var client = new VersionedClient(connection, maxVersion);
       var found =
           (FindCoordinatorResponse)
