@@ -100,6 +100,7 @@ A model that wrote none of the above read the code, and tested it in the simulat
 | An `earliest` member got the end that a `latest` KafkaJS member had listed, as in a rolling deployment, and skipped the history. Lag monitors saw it as a commit. | OffsetFetch omits such a start. The member's ListOffsets for the end returns it. | `givesListedEndOnlyToOwnerThatListsEnd`, `givesListedEndToNoLagMonitor` |
 | A rebalance in an outage took the topic from cooperative members, which on Kafka keep their positions. | They keep the ranges that they own, and get no others of that topic. | `leavesOnlyOwnedRangesWithCooperativeMemberInRebalance` |
 | A cooperative member's commit during a revocation got the retryable refusal, which delays its next join. | That refusal is final. | `refusesCommitOfRevokingCooperativeMemberFinally` |
+| A coordinator that took over in an outage had no session, and so counted every range as uncommitted. It left a fully committed topic with its owners, on which `GroupFailoverTest` timed out when a Java member sent no commit. | It uses the stored `has_unknown_position`. A second stored flag cost a write at the first commit, and would only avoid reading records again. | `withholdsTopicWhoseRangesAreAllCommitted` |
 | Kafka refuses a removed Java member's commit under a deleted topic's id, and Seglog had no OffsetCommit 10. | See below. | `CommitByTopicIdTest`, `removedJavaMemberCannotCommitWithIdOfDeletedTopic` on both systems |
 
 Wrong guess: I first replaced only a partition's first ListOffsets result. The simulator passed, and the real KafkaJS skipped 100 of 100 records, because each of its fetchers lists the partition.

@@ -110,10 +110,15 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     return hasUnknownPosition;
   }
 
-  /** Returns whether the shard is unavailable, and may lack the offset of an assigned range. */
+  /**
+   * Returns whether the shard is unavailable, and lacks the offset of an assigned range. A
+   * successor without a session knows that only of a range without a start.
+   */
   boolean hasUncommittableRange() {
     return isShardUnavailable()
-        && findSession().map(OffsetSession::getCommittedRangeCount).orElse(0) < getRangeCount();
+        && findSession()
+            .map(session -> session.getCommittedRangeCount() < getRangeCount())
+            .orElse(hasUnknownPosition);
   }
 
   boolean hasResetMarker() {

@@ -659,12 +659,18 @@ class ShardOutageClientsTest {
     }
   }
 
-  @Test
-  void withholdsTopicWhoseRangesAreAllCommitted() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withholdsTopicWhoseRangesAreAllCommitted(boolean movesCoordinator) {
     ClassicMember member = startMember("librdkafka");
     assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
 
     stopShard();
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect("librdkafka");
+      cluster.simulator.runFor(Duration.ofSeconds(10));
+    }
 
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
