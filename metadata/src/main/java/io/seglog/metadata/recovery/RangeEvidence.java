@@ -88,7 +88,8 @@ final class RangeEvidence {
   /**
    * Returns the source's active segment if its replicas should recover it as usual. One that only
    * missing directories hold waits for them, since nothing of it could be served. With {@code
-   * mayLag}, one that two replicas lack may have been sealed and deleted.
+   * mayLag}, one that two replicas lack may have been sealed and deleted. One that its running
+   * leader lacks was deleted or never opened.
    */
   Optional<SegmentInfo> findActiveSegment(boolean mayLag) {
     return source
@@ -96,7 +97,8 @@ final class RangeEvidence {
         .filter(segment -> !showsEndOf(segment))
         .filter(segment ->
             listCopies(segment.getEpoch()).isEmpty()
-                ? !mayLag || countReplicas(segment, lists.inventory()::isExamined) < 2
+                ? !lists.inventory().isRunning(segment.getReplicas(0))
+                    && (!mayLag || countReplicas(segment, lists.inventory()::isExamined) < 2)
                 : canRecoverItself(segment));
   }
 

@@ -67,6 +67,7 @@ class ShardRebuilderTest {
           two replicas lost      | 1:0-5@012 2:5-@120  | 1:0-5s@0 2:5-7@0                    | 12  | 0 1:0-5@012 2:5-7@1?2?0 end=G7
           two lost, third empty  | 1:0-5@012 2:5-@120  | 1:0-5s@0 2:5-5@0                    | 12  | 0 1:0-5@012 end=G5
           three replicas lost    | 1:0-5@012 2:5-@123  | 1:0-5s@0                            | 123 | 0 1:0-5@012 2:5-@123
+          running leader lacks it | 1:0-@012           | -                                   | 12  | 0 end=G0
           later seal             | 1:0-@012            | 1:0-5s@01 1:0-3@2                   | -   | 0 1:0-5@012? end=5
           later segments         | 1:0-@012            | 1:0-6@0 1:0-5@12 2:5-9@34 2:5-8@5   | -   | 0 1:0-5@012 2:5-9@345? end=9
           empty successor        | 1:0-@012            | 1:0-6@012 2:5-5@345                 | -   | 0 1:0-5@012 end=5

@@ -53,16 +53,16 @@ final class OffsetFinder {
               page -> {
                 // A trim is acknowledged after this request.
                 range.raiseStartOffset(page.getStartOffset());
-                callback.accept(
-                    Result.ofValue(createResponse(page.getStartOffset(), NO_TIMESTAMP)));
+                // A recovered shard can lack a trim or an expiry that this leader still enforces.
+                long startOffset = Math.max(page.getStartOffset(), range.getStartOffset());
+                callback.accept(Result.ofValue(createResponse(startOffset, NO_TIMESTAMP)));
               }));
     } else if (timestamp >= 0) {
       range.confirmCommitOffset(
           Result.forwardFailure(
               callback,
               commitOffset ->
-                  new TimestampSearch(range.getRangeId(), timestamp, commitOffset, callback)
-                      .findNextSegment()));
+                  new TimestampSearch(range, timestamp, commitOffset, callback).findNextSegment()));
     } else {
       callback.accept(
           Result.ofFailure(
@@ -83,11 +83,12 @@ final class OffsetFinder {
     private long nextOffset;
 
     TimestampSearch(
-        RangeId rangeId,
+        LeaderRange range,
         long timestamp,
         long commitOffset,
         Consumer<Result<FindOffsetResponse>> callback) {
-      this.rangeId = rangeId;
+      rangeId = range.getRangeId();
+      nextOffset = range.getStartOffset();
       this.timestamp = timestamp;
       this.commitOffset = commitOffset;
       this.callback = callback;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.server.recovery.ShardRecovery.Step;
@@ -14,6 +15,7 @@ import io.seglog.simulation.recovery.RecoveryFixture.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -100,6 +102,62 @@ class ShardRecoveryFaultTest {
         .filter(position -> !earlierPositions.contains(position))
         .forEach(expected::add);
     fixture.verifyRecords(expected);
+  }
+
+  /** The survivors miss retention, compaction and a recreation, and three disks are destroyed. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateCleanupSeeds")
+  void servesEveryStoredRecordAfterSurvivorsMissCleanup(long seed) {
+    var fixture = new RecoveryFixture(seed, 9);
+    fixture.createTopic("expiring", 2, Map.of("segment.bytes", "8192", "retention.bytes", "50000"));
+    fixture.createTopic(
+        "compacted",
+        2,
+        Map.of(
+            "segment.bytes",
+            "8192",
+            "cleanup.policy",
+            "compact",
+            "min.cleanable.dirty.ratio",
+            "0"));
+    fixture.createTopic("recreated", 2, SMALL_SEGMENTS);
+    appendKeyedRecords(fixture);
+    List<SimulatedBroker> majority = fixture.listMajority();
+    fixture.isolateMinority();
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic("recreated", callback));
+    fixture.createTopic("recreated", 2, SMALL_SEGMENTS);
+    fixture.restartProducer();
+    appendKeyedRecords(fixture);
+    var expected = new HashSet<>(fixture.verifyRecords(Set.of()).keySet());
+    expected.retainAll(fixture.findStoredPositions(fixture.listOtherBrokers(majority)));
+    majority.forEach(SimulatedBroker::wipeDisk);
+    fixture.simulator.getNetwork().healPartitions();
+
+    fixture.recoverShard();
+
+    majority.forEach(broker -> fixture.declareLost(broker, false));
+    majority.forEach(SimulatedBroker::startIfStopped);
+    fixture.followAdviceUntilAvailable();
+    fixture.verifyRecords(expected);
+    fixture.resumeCleanup(false);
+    fixture.followAdviceUntilHealthy();
+    fixture.restartProducer();
+    appendKeyedRecords(fixture);
+    assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  static LongStream generateCleanupSeeds() {
+    return generateSeeds().filter(seed -> seed % 4 == 0);
+  }
+
+  private static void appendKeyedRecords(RecoveryFixture fixture) {
+    for (int index = 0; index < 80; index++) {
+      fixture.sendRecord("expiring", index % 2, index);
+      fixture.sendRecord("compacted", index % 2, index % 30);
+      fixture.sendRecord("recreated", index % 2, index);
+    }
+    fixture.awaitAppends();
+    fixture.runSeconds(30);
   }
 
   /** Returns the majority of the voters. If {@code lags}, the others miss the later half. */

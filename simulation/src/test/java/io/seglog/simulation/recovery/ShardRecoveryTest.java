@@ -3,6 +3,7 @@ package io.seglog.simulation.recovery;
 import static io.seglog.simulation.recovery.RecoveryFixture.SMALL_SEGMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
@@ -365,6 +366,27 @@ class ShardRecoveryTest {
     assertThat(fixture.getHealth().getCleanupSuspendedShardIdsList()).isEmpty();
     assertThat(countSuspendedReplicas(fixture)).isZero();
     fixture.awaitHealth();
+  }
+
+  @Test
+  void findsReadableStartAfterSurvivorsMissTrim() {
+    RecoveryFixture fixture = createFixture(7);
+    List<SimulatedBroker> majority = fixture.listMajority();
+    fixture.createTopic("trimmed", 12, Map.of());
+    fixture.runSeconds(1);
+    fixture.isolateMinority();
+    fixture.appendRecords("trimmed", 12, 4);
+    List<TopicRange> ranges =
+        IntStream.range(0, 12).mapToObj(index -> new TopicRange("trimmed", index)).toList();
+    ranges.forEach(range ->
+        fixture.<Long>requireSuccess(callback -> fixture.admin.trimRange(range, 2, callback)));
+    Set<Position> expected = fixture.verifyRecords(Set.of()).keySet();
+    fixture.destroyRaftFiles(majority);
+    fixture.simulator.getNetwork().healPartitions();
+
+    fixture.recoverShard();
+
+    fixture.verifyRecords(expected);
   }
 
   @Test
