@@ -106,7 +106,7 @@ Still worse than 0.3:
 
 What held: no acknowledged record was lost, and no other idempotent one repeated or reordered, in nine kills, three restarts, two decommissions, six pauses and two outages. Every idempotent duplicate
 was keyless and in another partition. The kills caused none, so those above were not reproduced. sarama lost 0 records in the decommissions and 1 in the restarts. 568 batches from the
-`lz4`, `zstd` and `gzip` tools, of 1 to 900,000 bytes and with 16 option sets, were accepted and read back. Full producer tables were only read: a gateway adds at most 256 ids to a range.
+`lz4`, `zstd` and `gzip` tools, of 1 to 900,000 bytes and with 16 option sets, were accepted and read back. With a full producer table, the simulator stores a gateway's batches in order. Its ids, at most 256 per range and gateway, count toward the limits on new producers.
 
 Wrong guess: a sweep over the phases of an overload reordered nothing, because the overload outlasted a round trip. The test delays the refusal instead.
 

@@ -85,9 +85,7 @@ class OverloadedForwardingTest {
     // The gateway learns of the first batch's refusal only after it has sent the second.
     fixture.blockLink(leader, gateways.getFirst());
     for (String value : List.of("0", "1")) {
-      MemoryRecords batch =
-          MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8)));
-      connections.getFirst().sendRequest(topic.createRequest(acks, batch), 7);
+      connections.getFirst().sendRequest(topic.createRequest(acks, createValueBatch(value)), 7);
       fixture.simulator.runFor(Duration.ofMillis(5));
       setDiskLatency(Duration.ofMillis(1));
       fixture.simulator.runFor(Duration.ofMillis(400));
@@ -97,6 +95,37 @@ class OverloadedForwardingTest {
     topic.startReading();
     fixture.runSeconds(10);
     assertThat(listStoredIndexes().filter(index -> index >= 0)).containsExactly(0, 1);
+  }
+
+  /** The leader has memory for fewer producers than the gateway has batches in flight. */
+  @Test
+  void storesBatchesInOrderIfLeaderRefusesAssignedProducerIds() {
+    var limited =
+        new ClusterFixture(
+            5, settings -> settings.withValue(ReplicationSettings.PRODUCER_STATE_BYTES, "1KiB"));
+    var probe = new KafkaTopicProbe(limited, ClusterFixture.TOPIC);
+    SimulatedBroker gateway =
+        limited.cluster.getBrokers().stream()
+            .filter(broker -> !broker.equals(probe.findLeader()))
+            .findFirst()
+            .orElseThrow();
+    SimulatedKafkaClient connection = probe.connectTo(gateway, "");
+    connection.pauseReading();
+    List<String> values = IntStream.range(0, 2000).mapToObj(String::valueOf).toList();
+    for (String value : values) {
+      connection.sendRequest(probe.createRequest(0, createValueBatch(value)), 7);
+      limited.simulator.runFor(Duration.ofNanos(50_000));
+    }
+
+    probe.startReading();
+    limited.runSeconds(5);
+
+    assertThat(limited.sumCounter("replication_throttled_producers")).isPositive();
+    assertThat(probe.storedValues).containsExactlyElementsOf(values);
+  }
+
+  private static MemoryRecords createValueBatch(String value) {
+    return MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, value.getBytes(UTF_8)));
   }
 
   private void awaitOverload() {
@@ -115,7 +144,6 @@ class OverloadedForwardingTest {
   }
 
   private static MemoryRecords createBatch(int index) {
-    return MemoryRecords.withRecords(
-        Compression.NONE, new SimpleRecord(1, (index + PADDING).getBytes(UTF_8)));
+    return createValueBatch(index + PADDING);
   }
 }
