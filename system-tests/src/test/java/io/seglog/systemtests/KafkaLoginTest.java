@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.jwk.ECKey;
 import io.seglog.cli.launcher.LocalBroker;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.system.SystemHost;
+import io.seglog.security.oauth.JwksCache;
 import io.seglog.security.policy.Users;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -225,6 +229,22 @@ class KafkaLoginTest {
       provider.publishedKeys.remove(newKey);
       TestCluster.waitUntil("the session of the removed key ends", () -> !client.isServed());
       assertThat(laterClient.isServed()).isTrue();
+    }
+  }
+
+  @Test
+  void downloadsKeysOnlyFromTrustedServer(@TempDir Path directory) throws IOException {
+    var foreignFiles = new SecurityFiles(directory).createDirectory();
+    try (var host = new SystemHost(Throwable::printStackTrace)) {
+      for (SecurityFiles trustedFiles : List.of(files, foreignFiles)) {
+        JwksCache cache =
+            JwksCache.fromSettings(
+                new Settings(provider.getBrokerSettings()),
+                trustedFiles.getFile(""),
+                host.createEnvironment("test").clock(),
+                new Metrics());
+        assertThat(cache.pollSource()).isEqualTo(trustedFiles.equals(files));
+      }
     }
   }
 
