@@ -47,8 +47,8 @@ class SaslCredentialTest {
         .isEqualTo(expectedFields);
   }
 
-  @FuzzTest
   @MethodSource("listSeedMessages")
+  @FuzzTest
   void parsesOrRefusesAnyMessage(byte[] bytes) {
     String message = new String(bytes, UTF_8);
     SaslCredential bearer = SaslCredential.parseBearer(message);

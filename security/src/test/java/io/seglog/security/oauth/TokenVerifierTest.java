@@ -203,8 +203,8 @@ class TokenVerifierTest {
     assertThat(fileCache.getSnapshot().keys()).hasSize(1);
   }
 
-  @FuzzTest
   @MethodSource("listSeedHeaders")
+  @FuzzTest
   void refusesTokenWithAnyHeader(byte[] header) {
     String token = Base64URL.encode(header) + "." + encodeJson(CLAIMS) + "." + "A".repeat(86);
     assertThat(describeResult(token)).startsWith("the token");
