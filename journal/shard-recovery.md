@@ -25,7 +25,7 @@ erases the other survivors before the new state has a second copy.
 |---|---|
 | Always skip offsets if two disks are missing | Sound, but every recovery gives every range a gap, although a survivor is almost always current |
 | Skip only if a replica proves that the survivor lags | Seed 69 of 100 reused offset 3: the survivor had been cut off, and every later segment lay on the lost disks |
-| Also skip unless a survivor saw the quorum end (`OutageWitness`) | Chosen. 200 seeds pass. It leaves one second in which a segment could open and vanish unnoticed. |
+| Also skip unless a survivor saw the quorum end (`OutageWitness`) | Chosen at first: 200 seeds pass. The independent check below reused an offset with it, so the first rule applies now. |
 
 **Active segments without a fence quorum are closed.** I first left them to the usual recovery, so that a returning broker could still supply its tail. With two of five brokers gone, 40 of 100
 ranges then stayed blocked after the command had reported success. They now end with their longest examined replica, and a longer replica that returns is kept. A segment with no examined replica still waits.
@@ -59,3 +59,40 @@ The rest is the start of the JVM and the wait for a quorum. Long chains and larg
 
 `DamagedLogTest.recoversFromIntactVoterAfterDamageWithoutSummary` expected Raft to recover by itself, and was marked as failing. Two voters without a summary cannot prove that the third has
 every committed entry, so an election would be unsafe. `electsNoLeaderAfterDamageWithoutSummary` asserts that, and `ShardRecoveryTest.recoversAfterJournalsOfTwoOfThreeVotersAreDamaged` the operator's remedy.
+
+## Independent check (model-run)
+
+Real processes: nine brokers in three data centers with four shards, two native and two Java Kafka producers, and three live groups (native, classic and KIP-848). A script compared every
+acknowledgement with the groups' reads, and with a final read by both kinds of client. Each scenario ran once.
+
+| Scenario | Result |
+|---|---|
+| Three disks deleted, brokers dead, two shards recovered in turn, then a decommission | Held |
+| Three brokers paused under load, two shards recovered at once, brokers resumed | Held, also across the gaps |
+| Three brokers killed and returning with their disks, then three other disks deleted: a second generation | Held |
+| Survivors stopped during rolls and creations, then the majority's Raft files deleted (two runs) | Held. Both clients read the `recovered-*` topics, and no retry was stored twice. |
+| Brokers of 0.3 killed under load and upgraded, then three returning empty | Held |
+| 63,000 segments in one shard, heaps of 192 MiB, current survivor | Held. The command took 10 s. |
+
+"Held" excludes the ranges of *other* shards whose active segment had lost two replicas. They need `seal-unclean` as before, and until then a consumer cannot find their start either.
+
+The faults came from reading the code, from the simulator and from the command's own test:
+
+| Fault | Fix | Test |
+|---|---|---|
+| A partition of 200 ms before the loss left the survivor a "witness", and offset 1 was acknowledged twice | Two missing directories always leave a gap. A dead machine is silent and had that effect already; only killed processes were spared. | `reusesNoOffsetOfSegmentThatOpenedJustBeforeLoss` |
+| A voter that had rejoined with an empty directory did not count as missing, unless a known segment named it | The survivor's configuration names the directories | `leavesGapsAndDecommissionsAfterCurrentSurvivorsLoseMajority` |
+| A leader that had seen a lost trim or expiry refused the start offset that it reported, so readers from the beginning never advanced. `servesEveryStoredRecordAfterSurvivorsMissCleanup` found it in about 4 of 10 seeds. | It reports the higher of the two starts | `findsReadableStartAfterSurvivorsMissTrim` |
+| A second recovery took the seal mark of a returned replica, and turned the first gap into a lost segment of almost 1,000,000,000 offsets | Such replicas decide nothing | `keepsChainOfEarlierRecoveryAfterMissingDirectoriesReturn` |
+| One absent replica of a later segment made readable earlier segments count as deleted | The deleted prefix ends at the first segment without such evidence | `rebuildsChain`: "later segment moved", "replica never written" |
+| A deleted topic returned with an active segment that its running leader no longer had, and nobody could seal it | The rebuild closes it | `rebuildsChain`: "running leader lacks it" |
+| The command exited with 0 while a range waited, and did not even name the range while its brokers were only suspected | It waits for the failure detector, and exits with 75. It must also wait for the repair of the empty segment that its own unclean seal leaves; I first guessed that this needed a second seal. | `failsWhileRangeWaitsForItsReplicas` |
+
+Three expectations of dense offsets after the loss of two or more disks now expect a gap: two rows of `rebuildsChain`, and the test formerly called `continuesDenselyAndDecommissions...`.
+`electsNoLeaderAfterDamageWithoutSummary` is right: the test that it replaced was expected to fail, and demanded an unsafe election.
+
+Left as they are:
+
+- **The command does not give up a segment whose brokers may return.** That would need `declare-lost`, which is permanent and can end another shard's quorum.
+- **Records that return later stay unserved.** They lie in a gap that consumers have crossed. An alert now reports them.
+- **A recreated topic does not get its name back.** Only a 31-bit hash connects the two, and a collision would put a topic under another's access rules.

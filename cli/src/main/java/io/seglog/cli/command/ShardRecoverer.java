@@ -43,14 +43,17 @@ final class ShardRecoverer {
 
   ShardRecoveryReports.Report recoverShard() {
     Polling.waitUntil(NO_TIMEOUT, POLL_INTERVAL, this::advanceRecovery);
-    // The other stalled ranges have enough replicas, which are recovering them.
+    // The other stalled ranges have enough replicas, which are recovering them. Repair completes
+    // the empty segment that an unclean seal without a replica leaves.
     Polling.waitUntil(
         timeout,
         POLL_INTERVAL,
         () ->
             advanceRecovery()
                 && response.getStalledRangesList().stream()
-                    .allMatch(range -> countAbsentReplicas(range) > 1));
+                    .allMatch(range -> countAbsentReplicas(range) > 1)
+                && response.getLostSegmentRangesList().stream()
+                    .allMatch(range -> range.getAwaitedBrokerIdsCount() > 0));
     return ShardRecoveryReports.createReport(
         shardId,
         response.getGeneration(),

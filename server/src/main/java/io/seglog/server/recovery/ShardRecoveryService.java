@@ -10,6 +10,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GetShardHealth;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Answers an operator's requests to recover a shard. Each request advances the work by a step. */
 public final class ShardRecoveryService {
@@ -141,7 +143,7 @@ public final class ShardRecoveryService {
             });
   }
 
-  private static Result<RecoverShardResponse> describeRunningShard(
+  private Result<RecoverShardResponse> describeRunningShard(
       RecoverShardRequest request, ShardHealth health) {
     int generation = health.getGeneration().getNumber();
     if (generation <= request.getKnownGeneration()) {
@@ -151,6 +153,12 @@ public final class ShardRecoveryService {
               .formatted(
                   request.getShardId(),
                   generation == 0 ? "" : " in the recovered generation " + generation));
+    }
+    // The health counts the replicas of a suspected broker as available.
+    if (health.getGeneration().getReport().getMissingBrokerIdsList().stream()
+        .flatMap(brokerId -> Stream.ofNullable(membership.findMember(brokerId)))
+        .anyMatch(member -> member.liveness() == Liveness.SUSPECT)) {
+      return Result.ofValue(describeWork("waiting for the failure detector"));
     }
     return Result.ofValue(
         RecoverShardResponse.newBuilder()

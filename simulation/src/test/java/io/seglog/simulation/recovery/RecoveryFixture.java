@@ -386,18 +386,7 @@ final class RecoveryFixture {
    */
   Map<Position, Long> verifyRecords(Set<Position> expected) {
     var readIds = new HashMap<Position, Long>();
-    var consumers = new ArrayList<ConsumerCore>();
-    for (TopicSummary topic : listTopics()) {
-      var consumer =
-          new ConsumerCore(
-              client,
-              ConsumerConfig.DEFAULT,
-              createHandler(TopicId.fromKey(topic.getTopicId()), readIds));
-      IntStream.range(0, topic.getRangeCount())
-          .forEach(index ->
-              consumer.assign(new TopicRange(topic.getName(), index), StartPosition.EARLIEST));
-      consumers.add(consumer);
-    }
+    List<ConsumerCore> consumers = startConsumers(readIds);
     for (int second = 0;
         second < 60 && (second < 2 || !readIds.keySet().containsAll(expected));
         second++) {
@@ -411,6 +400,23 @@ final class RecoveryFixture {
         assertThat(acknowledgedIds.getOrDefault(position, id)).as("%s", position).isEqualTo(id));
     assertThat(readIds.values()).doesNotHaveDuplicates();
     return readIds;
+  }
+
+  /** Starts reading every topic from its beginning into {@code readIds}. */
+  List<ConsumerCore> startConsumers(Map<Position, Long> readIds) {
+    var consumers = new ArrayList<ConsumerCore>();
+    for (TopicSummary topic : listTopics()) {
+      var consumer =
+          new ConsumerCore(
+              client,
+              ConsumerConfig.DEFAULT,
+              createHandler(TopicId.fromKey(topic.getTopicId()), readIds));
+      IntStream.range(0, topic.getRangeCount())
+          .forEach(index ->
+              consumer.assign(new TopicRange(topic.getName(), index), StartPosition.EARLIEST));
+      consumers.add(consumer);
+    }
+    return consumers;
   }
 
   void verifyAllRecords() {

@@ -34,6 +34,7 @@ import io.seglog.server.recovery.ShardRecovery.Step;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.recovery.RecoveryFixture.Position;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -366,6 +367,31 @@ class ShardRecoveryTest {
     assertThat(fixture.getHealth().getCleanupSuspendedShardIdsList()).isEmpty();
     assertThat(countSuspendedReplicas(fixture)).isZero();
     fixture.awaitHealth();
+  }
+
+  @Test
+  void continuesConsumersThatWaitAtLeadersOfLostLog() {
+    RecoveryFixture fixture = createFixture(9);
+    fixture.createTopic("idle", 24, Map.of("segment.ms", "1000"));
+    fixture.appendRecords("idle", 24, 1);
+    fixture.runSeconds(5);
+    List<SimulatedBroker> majority = fixture.listMajority();
+    fixture.isolateMinority();
+    fixture.appendRecords("idle", 24, 1);
+    var readIds = new HashMap<Position, Long>();
+    fixture.startConsumers(readIds);
+    fixture.runSeconds(15);
+    majority.forEach(broker -> broker.getMachine().killProcess());
+    fixture.simulator.getNetwork().healPartitions();
+
+    fixture.recoverShard();
+
+    majority.forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
+    fixture.restartProducer();
+    fixture.appendRecords("idle", 24, 1);
+    fixture.runSeconds(5);
+    assertThat(readIds).containsAllEntriesOf(fixture.acknowledgedIds);
   }
 
   @Test
