@@ -132,6 +132,24 @@ class GroupShardOutageTest {
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void keepsEvictedMemberOnActiveHolderUntilNextCoordinatorCanLoadIt() {
+    SimulatedBroker next = cluster.drainCoordinator();
+    var member = new ClassicMember(cluster, JAVA, topic);
+    member.takeRanges(topic, 4);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.removeStoredMembers();
+
+    cluster.setState(next, BrokerState.ACTIVE);
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(member.commitOffset(topic, 1)).isEqualTo(Errors.NONE);
+
+    cluster.simulator.runFor(Duration.ofMinutes(5));
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NOT_COORDINATOR);
+    member.reconnect(JAVA);
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+  }
+
   /** A load that succeeds without the group would make its members join again. */
   @Test
   void keepsMemberIfVotersOfItsShardStartLast() {
