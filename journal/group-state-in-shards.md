@@ -66,3 +66,31 @@ Disabling the topic's fence, the marker, the ticket, the orphan scan, the remova
 | `DiscardedMemberIdTest` | A dropped member id delays no rebalance | It delays it until its timeout, and no member with the same client id is removed |
 | `ExternalCommitTest`, `DelayedGroupRequestTest` | A crash loses the members | The entry is removed before the crash |
 | `GroupMemoryPressureTest` | Idle groups hold their memory for a minute | They keep committing for 45 s, and must then free it sooner |
+
+## Independent check
+
+This is a model-run check by a model that did not write the feature. Each fix has a test that failed without it.
+
+| Find | Cause | Fix | Test |
+|---|---|---|---|
+| A member that had left overwrote an acknowledged reset | The empty group took the reset while the removal of its entry was pending, for up to 2 s in an outage, and the coordinator then crashed. | Requests wait for that removal. | `GroupShardOutageTest` |
+| A planned move cost the members while the shard was down or full, unlike in 0.3 | Only the shard could supply them. | `GroupTransfer` takes the records from the former coordinator. | The same |
+| A restart of all brokers cost the members if their shard's voters started last | The 20 s counted from the coordinator's own start. | Each start of a broker renews them, for 2 minutes. | The same |
+| A shard counted as down after 2.5 s, not 4 s | The 500 ms read of another group's marker started the outage. | The silence is measured, and any answer ends it. | `GroupWriterTest` |
+
+Keeping the group on the former coordinator was not built: native requests and FindCoordinator go to the next one, and a stop could never complete. The transfer uses the stored format, and runs only when a load finds nothing.
+A wrong guess: a first test of the staggered restart, with nine brokers in random order, also passed without the fix for 20 seeds. The kept test starts the coordinator first and the voters last.
+
+| Run | Result |
+|---|---|
+| Simulator: nine brokers with random partitions, drains, restarts and member changes, 40 seeds | No member committed a range both before and after another owner. Every group converged. |
+| Simulator: drain and crash with a pattern of 3,000 topics | Same epoch and assignment. With a `metadata.queue.bytes` that holds about 100 operations, the epoch rose in each move. |
+| Simulator: 300 classic members, drain or crash in three phases of a rebalance | All kept their ids. The member whose first join was incomplete joined again. |
+| Simulator: one stored record changed or removed, 200 seeds | No broker halted. In 19, a new member did not get all ranges, which was not traced. Only brokers write records, and Raft checksums them. |
+| `bin/check-group-moves --groups 1`, and the Streams and Connect suites | Passed with the fixes |
+| 10,000 groups, one run before the fixes at a load average of 40, and two after them at under 25 | Added broker 1.4, 0.5, 0.4 s; graceful stop 0.5, 0.3, 0.3 s; return 1.8, 1.5, 1.4 s |
+
+The return misses the 1 s. In the simulator, the slowest commit in a move of 600 groups takes 18 ms, so no timeout or backoff is involved. The likely cause is the CPU time of 2,439 loads in a JVM that has just started; it was not profiled.
+
+`GroupMoveTest` cannot assert zero fences, because any request may load a group before its holder lets go. It now requires each commit in a rolling restart or an addition to succeed in every topic, in one attempt and within 1 s, which held for 50 seeds.
+The tests of a drain and of a returning coordinator during an outage now require the members to be kept. A crash has taken the drain's role in the test of a group that starts without its entry, and an eviction the outage's in that of an active holder.
