@@ -11,7 +11,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
-/** An authority, a security directory and client files, created as docs/operating/security.md describes. */
+/**
+ * An authority, a security directory and client files, created as docs/operating/security.md
+ * describes.
+ */
 record SecurityFiles(Path root) {
   static final String PASSWORD = "correct horse battery";
 
