@@ -1,6 +1,6 @@
 # A classic librdkafka group finds a created topic only after up to 5 minutes
 
-**Status:** open for a new topic. Fixed for a recreated one with librdkafka 2.14, unless the coordinator crashes during the absence.
+**Status:** in 0.4, shared with Kafka (W5 of [the known losses](../known-losses.md)). In 0.3, open for a new topic. Fixed for a recreated one with librdkafka 2.14, unless the coordinator crashes during the absence.
 
 **Found by:** the model-run client check, and for a recreated topic the model-run check of the fixes.
 

@@ -1,6 +1,6 @@
 # An idempotent KafkaJS retry can be stored twice after another send has taken its sequence
 
-**Status:** open. It remains of [the sequence reuse](clients-kafkajs-sequence-reuse.md), and loses no record.
+**Status:** in 0.4, a client limitation (W8 of [the known losses](../known-losses.md)). In 0.3, open. It remains of [the sequence reuse](clients-kafkajs-sequence-reuse.md), and loses no record.
 
 **Found by:** The model-run client check. The remaining cases come from reading the code.
 

@@ -1,6 +1,6 @@
 # K12: two consumer libraries misbehave in a failover
 
-**Status:** open.
+**Status:** in 0.4, shared with Kafka (W12 of [the known losses](../known-losses.md)). In 0.3, open.
 
 **Found by:** the project's own journal and test runs.
 

@@ -1,6 +1,6 @@
 # A KafkaJS send to an added partition succeeds without its records in a shard outage
 
-**Status:** open for a producer of several topics.
+**Status:** in 0.4, shared with Kafka (L5 of [the known losses](../known-losses.md)). In 0.3, open for a producer of several topics.
 
 **Found by:** the model-run check of the KafkaJS outage fix.
 

@@ -1,6 +1,6 @@
 # A restart of another broker admitted a refused broker of 0.2
 
-**Status:** open, as part of [the admission of 0.2](operator-lost-disk-ends-upgrade-early.md).
+**Status:** removed with [mixed clusters](../no-mixed-clusters.md) in 0.4. In 0.3, open, as part of [the admission of 0.2](operator-lost-disk-ends-upgrade-early.md).
 
 **Found by:** the model-run check of the fixes.
 

@@ -1,6 +1,6 @@
 # A broker of 0.2 is admitted after the shards have left its command version
 
-**Status:** open. A fix was reverted, and status now names such a broker.
+**Status:** removed with [mixed clusters](../no-mixed-clusters.md) in 0.4. In 0.3, open. A fix was reverted, and status now names such a broker.
 
 **Found by:** the model-run operator check.
 

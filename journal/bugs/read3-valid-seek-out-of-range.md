@@ -1,6 +1,6 @@
 # A valid seek in a recreated topic got OFFSET_OUT_OF_RANGE
 
-**Status:** open, except for offsets from an offset search
+**Status:** in 0.4, fixed (W2 of [the known losses](../known-losses.md)). In 0.3, open, except for offsets from an offset search
 
 **Found by:** the model-run check of the read fixes.
 

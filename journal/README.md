@@ -1,0 +1,117 @@
+# Design journal
+
+Each file records one decision or check: the problem, the options with their numbers, and what failed. A file describes the code of its time; [docs](../docs) describes today's.
+[bugs](bugs) has one file per bug.
+
+## Data path and replication
+
+- [The append, replicate and push path](data-path.md)
+- [Replication and the seal protocol](seal-protocol.md)
+- [Producer state](producer-state.md)
+- [Checkpoints of producer state](restart-checkpoints.md)
+- [Append options, and a pure sequence validator](append-options.md)
+- [Pacing links by frame count and round trip](link-pacing.md)
+- [Reads from the reader's data center](follower-reads.md)
+- [The failover stall, and the cost of rolls](failover.md)
+- [Surviving the second data center outage](datacenter-outages.md)
+- [Recovery with damaged, full and lost replicas](recovery-faults.md)
+- [Repair: stateless orders, and one reconciliation loop](repair.md)
+- [An unclean seal leaves a gap](unclean-seal-gap.md)
+- [Compaction](compaction.md)
+- [The native protocol and the Java client](native-protocol.md)
+- [Threads: loops that share nothing](event-loops.md)
+- [The cost of a record on a broker, and the tail latency at 30,000 records/s](loop-cost.md)
+
+## Storage
+
+- [Storage layout](storage-layout.md)
+- [The store's index, the cleaner and cold reads](storage-index.md)
+- [Stalls of the group commit](storage-stalls.md)
+- [Crash and damage testing of the segment store](storage-crash-testing.md)
+- [Bad sectors, and torn writes that reach synced bytes](bad-sectors.md)
+- [Slow segments, the cleaner and the benchmark's disk use](bench-disk-use.md)
+- [Full disks for half an hour](endurance.md)
+- [Storage leads that led to no change](storage-leads.md)
+
+## Metadata and membership
+
+- [Raft for the metadata shards](raft.md)
+- [Metadata shards](metadata-shards.md)
+- [The clock of retention](shard-clock.md)
+- [Connections to shard leaders, and the stampede](shard-relays.md)
+- [Shard recovery](shard-recovery.md)
+- [Replicated registers](registers.md)
+- [Late changes](late-changes.md)
+- [The cost of the control loop](control-loop.md)
+- [Membership](membership.md)
+- [An identity for each initialization](initialization-identity.md)
+- [No clusters with brokers of two releases](no-mixed-clusters.md)
+- [Answers from incomplete membership knowledge](unknown-directories.md)
+- [Empty directories under a known broker id](unmounted-volumes.md)
+
+## Placement
+
+- [Placement](placement.md)
+- [Placement for locality](locality.md)
+- [Load balancing: the broker that is off the mean asks](load-balancing.md)
+- [A move must save more than it costs](move-cost.md)
+- [Stability under load and when CPU is short](stability.md)
+
+## Kafka clients
+
+- [The Kafka adapter](kafka-adapter.md)
+- [One gateway for Kafka clients without a software name](kafka-gateway.md)
+- [Produce behind a gateway](gateway-produce.md)
+- [Renumbered batches of Kafka producers](kafka-producer-epochs.md)
+- [Kafka Metadata while a shard is down](kafka-shard-outages.md)
+- [Speed with Kafka's clients](kafka-speed.md)
+
+## Consumer groups
+
+- [Consumer groups](consumer-groups.md)
+- [The members of a group live in a shard](group-state-in-shards.md)
+- [Start positions in the topics' shards](start-positions.md)
+- [What Kafka clients wait for when a range moves](group-pauses.md)
+- [Groups across coordinator moves](group-handover.md)
+- [Classic groups across a coordinator crash](group-copies.md)
+
+## Tenants and operations
+
+- [Security and tenant isolation](security.md)
+- [PLAIN and token logins](token-logins.md)
+- [Quotas that slow clients down](quotas.md)
+- [Usage rankings, storage quotas and topic defaults](usage-and-storage-quotas.md)
+- [One tree for the heap](memory-tree.md)
+- [Memory limits](memory-limits.md)
+- [Console](console.md)
+- [First use and the upgrade from 0.1](first-use.md)
+
+## Measurements
+
+- [The baseline](baseline.md)
+- [The load generator](load-generator.md)
+- [JVM options of brokers and the generator](jvm-tuning.md)
+- [The cost of an idle small broker](small-broker.md)
+- [Runs on one machine](single-machine-runs.md)
+- [Workloads that nothing was tuned for](wide-workloads.md)
+- [Measuring against Kafka and Pulsar](peer-comparison.md)
+- [Runs of the teams workload on many hosts](scale-out-runs.md)
+- [1,000 brokers with release 0.1](scale-release-0.1.md)
+- [What broke at 1,000 brokers](scale.md)
+- [Cold starts, rack loss, stampedes and overload on busy hosts](failures-at-scale.md)
+- [What the fixes of 0.3 cost in speed](cost-of-0.3.md)
+
+## Checks
+
+- [Ending the list of known losses](known-losses.md)
+- [Leads that nobody has confirmed](open-leads.md)
+- [The simulator](simulator.md)
+- [Faults on real processes](fault-suite.md)
+- [The promise audit](promise-audit.md)
+- [Where the documents promised less than the brief, or contradicted each other](promise-gaps.md)
+- [Each promise, as the model-run checks found it](promises-checked.md)
+- [The last checks of 0.3](final-checks-of-0.3.md)
+- [The known defects of release 0.1, and their tests](known-defects-of-0.1.md)
+- [Review of the code for release 0.2](code-review.md)
+- [Fault tests that were changed after they failed](eased-tests.md)
+- [Tests that failed when the random stream shifted](seed-dependent-tests.md)
