@@ -316,6 +316,9 @@ final class GroupMembers {
     if (member.assignmentHistory != null) {
       snapshot.setHistory(member.assignmentHistory.takeSnapshot());
     }
+    if (member.commitOrder.commitConnection != null) {
+      snapshot.setCommitConnection(member.commitOrder.commitConnection);
+    }
     if (member.joinBrokerId != null) {
       snapshot.setJoinBrokerId(member.joinBrokerId);
     }
@@ -341,6 +344,8 @@ final class GroupMembers {
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
     member.startsAtLatest = snapshot.getStartsAtLatest();
     member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
+    member.commitOrder.commitConnection =
+        snapshot.hasCommitConnection() ? snapshot.getCommitConnection() : null;
     if (snapshot.hasHistory()) {
       member.assignmentHistory = new AssignmentHistory(group.getStateMachine());
       member.assignmentHistory.restoreSnapshot(snapshot.getHistory());

@@ -35,7 +35,11 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       callback.accept(Result.ofFailure(admission.getFailure()));
       return;
     }
-    runTopics(this::startTopic, callback);
+    // The next coordinator must know the connection of every acknowledged commit.
+    boolean storesConnection = request.hasMember() && request.getSendTime().hasGatewayConnection();
+    runTopics(
+        this::startTopic,
+        storesConnection ? result -> group.respondAfterWrite(result, callback) : callback);
   }
 
   /** A member keeps its position until it joins again, so its generation does not matter. */

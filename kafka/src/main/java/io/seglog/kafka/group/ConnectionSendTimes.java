@@ -2,9 +2,9 @@ package io.seglog.kafka.group;
 
 import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ForwardedGroupRequest;
+import io.seglog.protocol.message.GatewayConnection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Expresses the start of a gateway's client connection on the clocks of coordinators. A converted
@@ -15,12 +15,7 @@ final class ConnectionSendTimes {
   /** {@code offsetNanos} is a lower bound of the coordinator's clock minus this broker's. */
   private record Clock(long incarnation, long offsetNanos) {}
 
-  /**
-   * A client keeps its connection for this long after a response, so it has made no later commit on
-   * a coordinator that has handed over the group by then.
-   */
-  static final long MIN_CLIENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
+  private final long gatewayIncarnation;
   private final long startNanos;
   private final Map<Integer, Clock> clocksByBrokerId = new HashMap<>();
   private long commitStartNanos;
@@ -30,17 +25,14 @@ final class ConnectionSendTimes {
   private long unansweredCount;
 
   /** {@code commitStartNanos} is a time before the client sent any change of offsets. */
-  ConnectionSendTimes(long startNanos, long commitStartNanos) {
+  ConnectionSendTimes(long gatewayIncarnation, long startNanos, long commitStartNanos) {
+    this.gatewayIncarnation = gatewayIncarnation;
     this.startNanos = startNanos;
     this.commitStartNanos = commitStartNanos;
   }
 
-  /**
-   * Adds no send time before {@link #recordClock} has been called for {@code brokerId}.
-   *
-   * @param lastResponseNanos when the client last got a response before this request arrived
-   */
-  void addSendTimes(ForwardedGroupRequest.Builder request, int brokerId, long lastResponseNanos) {
+  /** Adds no send time before {@link #recordClock} has been called for {@code brokerId}. */
+  void addSendTimes(ForwardedGroupRequest.Builder request, int brokerId) {
     Clock clock = clocksByBrokerId.get(brokerId);
     if (clock != null) {
       request
@@ -49,8 +41,10 @@ final class ConnectionSendTimes {
               createSendTime(clock, commitStartNanos)
                   .setIsOfConnection(true)
                   .setUsesShardClock(true)
-                  .setFirstCommitNanos(
-                      lastResponseNanos + MIN_CLIENT_TIMEOUT_NANOS + clock.offsetNanos()));
+                  .setGatewayConnection(
+                      GatewayConnection.newBuilder()
+                          .setGatewayIncarnation(gatewayIncarnation)
+                          .setStartNanos(startNanos + unansweredCount)));
     }
   }
 
@@ -62,10 +56,6 @@ final class ConnectionSendTimes {
           brokerId,
           new Clock(sendTime.getCoordinatorIncarnation(), sendTime.getNanos() - nowNanos));
     }
-  }
-
-  long getStartNanos() {
-    return startNanos;
   }
 
   void recordUnansweredRequest() {

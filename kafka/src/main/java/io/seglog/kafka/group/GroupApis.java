@@ -32,15 +32,6 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
   /** Created on the connection's loop, and run on the control loop. */
   private interface Handler<R> extends BiConsumer<R, Consumer<Result<ApiMessage>>> {}
 
-  /** When a connection last got the response to a group request, or else when it started. */
-  private static final class ResponseTime {
-    private long nanos;
-
-    ResponseTime(KafkaConnection connection) {
-      nanos = connection.getStartNanos();
-    }
-  }
-
   public void registerApis() {
     GroupService groups = context.broker().groups();
     registerApi(ApiKeys.FIND_COORDINATOR, 6, FindCoordinatorRequest.class, this::createFindHandler);
@@ -134,7 +125,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
     }
     GroupForwarder forwarder =
         call.getConnection().getState(GroupForwarder.class, _ -> createForwarder(call));
-    GroupForwarder.Origin origin = GroupForwarder.describeCall(call, getResponseTime(call).nanos);
+    GroupForwarder.Origin origin = GroupForwarder.describeCall(call);
     boolean isMovedByCommit =
         call.getRequest() instanceof OffsetCommitRequest
             && !call.getConnection().getProfile().findsCoordinatorOnlyToJoin();
@@ -172,10 +163,18 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
 
   private GroupForwarder createForwarder(KafkaCall<?> call) {
     KafkaConnection connection = call.getConnection();
+    long incarnation =
+        context
+            .broker()
+            .groups()
+            .getLocalCoordinator()
+            .createCurrentSendTime()
+            .getCoordinatorIncarnation();
     var forwarder =
         new GroupForwarder(
             context.broker(),
-            new ConnectionSendTimes(connection.getStartNanos(), findCommitStartNanos(call)),
+            new ConnectionSendTimes(
+                incarnation, connection.getStartNanos(), findCommitStartNanos(call)),
             createCloser(call));
     connection.addCloseListener(forwarder::close);
     return forwarder;
@@ -212,10 +211,6 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             startNanos, context.pauseDetector().findPauseStartNanos(connection).orElse(startNanos));
   }
 
-  private static ResponseTime getResponseTime(KafkaCall<?> call) {
-    return call.getConnection().getState(ResponseTime.class, ResponseTime::new);
-  }
-
   private Runnable createCloser(KafkaCall<?> call) {
     KafkaConnection connection = call.getConnection();
     return () -> context.getEventLoop().execute(connection::close);
@@ -246,11 +241,6 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
       KafkaCall<R> call, Class<R> requestClass, Handler<R> handler) {
     ConnectionMember.getMember(call).recordRequest(call);
     CommitBarrier barrier = call.getConnection().getState(CommitBarrier.class, CommitBarrier::new);
-    Consumer<ApiMessage> respond =
-        response -> {
-          getResponseTime(call).nanos = context.getNanoTime();
-          call.sendResponse(response);
-        };
     if (call.getRequest() instanceof OffsetCommitRequest commit) {
       barrier.beginCommit();
       call.getConnection()
@@ -261,11 +251,11 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
               commit,
               (resolved, done) -> runHandler(requestClass.cast(resolved), handler, done),
               response -> {
-                respond.accept(response);
+                call.sendResponse(response);
                 barrier.endCommit();
               });
     } else {
-      barrier.runAfterCommits(() -> runHandler(call.getRequest(), handler, respond));
+      barrier.runAfterCommits(() -> runHandler(call.getRequest(), handler, call::sendResponse));
     }
   }
 

@@ -11,10 +11,8 @@ import io.seglog.protocol.message.ForwardedGroupRequest;
 import io.seglog.protocol.message.ForwardedGroupResponse;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -30,10 +28,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
  */
 final class GroupForwarder {
   /** What the coordinator must know of a call, besides its request. */
-  record Origin(ForwardedGroupRequest fields, ClientProfile profile, long lastResponseNanos) {}
-
-  /** Separates a member's commits from its joins, which this broker may order as coordinator. */
-  private static final String COMMIT_ID_PREFIX = "\0";
+  record Origin(ForwardedGroupRequest fields, ClientProfile profile) {}
 
   private final BrokerServices broker;
   private final GroupService groups;
@@ -41,7 +36,6 @@ final class GroupForwarder {
   private final Runnable connectionCloser;
   private final ConcurrencyLimiter requestQueue;
   private boolean closesConnection;
-  private boolean isLastCommitRefused;
   private volatile boolean isClosed;
 
   GroupForwarder(BrokerServices broker, ConnectionSendTimes sendTimes, Runnable connectionCloser) {
@@ -53,7 +47,7 @@ final class GroupForwarder {
   }
 
   /** Call this on the connection's loop. */
-  static Origin describeCall(KafkaCall<?> call, long lastResponseNanos) {
+  static Origin describeCall(KafkaCall<?> call) {
     return new Origin(
         ForwardedGroupRequest.newBuilder()
             .setApiKey(call.getHeader().apiKey().id)
@@ -61,8 +55,7 @@ final class GroupForwarder {
             .setClientHost(call.getConnection().getRemoteAddress().host())
             .setHeapBytes(call.getReservation().getSizeBytes())
             .build(),
-        call.getConnection().getProfile(),
-        lastResponseNanos);
+        call.getConnection().getProfile());
   }
 
   /** Records that the client awaits no further response. */
@@ -89,25 +82,13 @@ final class GroupForwarder {
             (name, part, partCount, done) -> {
               long heapBytes = origin.fields().getHeapBytes() / partCount;
               var fields = origin.fields().toBuilder().setHeapBytes(heapBytes).build();
-              forwardToGroup(
-                  new Origin(fields, origin.profile(), origin.lastResponseNanos()),
-                  name,
-                  part,
-                  done);
+              forwardToGroup(new Origin(fields, origin.profile()), name, part, done);
             })
         .sendRequest(request, callback);
   }
 
   private void forwardToGroup(
       Origin origin, String name, AbstractRequest request, Consumer<ApiMessage> callback) {
-    if (request instanceof OffsetCommitRequest commit && !admitCommit(commit.data())) {
-      connectionCloser.run();
-      callback.accept(
-          GroupRequests.createResponse(
-              request,
-              Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the member has a newer connection")));
-      return;
-    }
     long startNanos = getNanoTime();
     new CoordinatorRetries<AbstractResponse>(
             groups,
@@ -134,18 +115,6 @@ final class GroupForwarder {
             });
   }
 
-  /** Orders a member's connections to this gateway, which a new coordinator cannot do yet. */
-  private boolean admitCommit(OffsetCommitRequestData commit) {
-    return commit.memberId().isEmpty()
-        || groups
-            .getLocalCoordinator()
-            .getMemberConnections()
-            .admitConnection(
-                commit.groupId(),
-                List.of(COMMIT_ID_PREFIX + commit.memberId()),
-                sendTimes.getStartNanos());
-  }
-
   private Result<Member> findCoordinator(String name) {
     Result<Member> coordinator = groups.getLocator().findCoordinator(name);
     // The local coordinator has the usual answer for an invalid name.
@@ -161,7 +130,7 @@ final class GroupForwarder {
       Consumer<Result<AbstractResponse>> callback) {
     ForwardedGroupRequest.Builder forwarded =
         origin.fields().toBuilder().setApiVersion(request.version());
-    sendTimes.addSendTimes(forwarded, coordinator.getBrokerId(), origin.lastResponseNanos());
+    sendTimes.addSendTimes(forwarded, coordinator.getBrokerId());
     boolean hasSendTimes = forwarded.hasConnectionSendTime();
     if (hasSendTimes) {
       forwarded.setBody(GroupRequests.encodeMessage(request.data(), request.version()));
@@ -206,20 +175,9 @@ final class GroupForwarder {
         : CoordinatorRetries.isUndelivered(result);
   }
 
-  /**
-   * The coordinator ends the connection of a commit that a later one may have overtaken. A member
-   * that still waits proves its connection current by a retry, so it first gets a retriable error.
-   */
+  /** The coordinator ends the connection of a commit that a later one may have overtaken. */
   private Result<AbstractResponse> handleResponse(
       AbstractRequest request, ForwardedGroupResponse response) {
-    if (request instanceof OffsetCommitRequest commit && !commit.data().memberId().isEmpty()) {
-      boolean isFirstRefusal = !response.hasBody() && !isLastCommitRefused;
-      isLastCommitRefused = !response.hasBody();
-      if (isFirstRefusal) {
-        return Result.ofFailure(
-            ErrorCode.COORDINATOR_LOADING, "a later commit may have overtaken this one");
-      }
-    }
     closesConnection |= response.getClosesConnection();
     if (!response.hasBody()) {
       connectionCloser.run();

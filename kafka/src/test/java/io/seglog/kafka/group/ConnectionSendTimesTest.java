@@ -13,7 +13,7 @@ class ConnectionSendTimesTest {
   private static final int BROKER_ID = 1;
   private static final long OFFSET_NANOS = 5000;
 
-  private final ConnectionSendTimes sendTimes = new ConnectionSendTimes(100, 90);
+  private final ConnectionSendTimes sendTimes = new ConnectionSendTimes(3, 100, 90);
 
   @Test
   void addsNoSendTimeForUnknownClock() {
@@ -57,6 +57,8 @@ class ConnectionSendTimesTest {
         .isGreaterThan(unanswered.getConnectionSendTime().getNanos());
     assertThat(next.getCommitSendTime().getNanos())
         .isGreaterThan(unanswered.getCommitSendTime().getNanos());
+    assertThat(next.getCommitSendTime().getGatewayConnection().getStartNanos())
+        .isGreaterThan(unanswered.getCommitSendTime().getGatewayConnection().getStartNanos());
   }
 
   @Test
@@ -80,7 +82,7 @@ class ConnectionSendTimesTest {
 
   private ForwardedGroupRequest createRequest(int brokerId) {
     var request = ForwardedGroupRequest.newBuilder();
-    sendTimes.addSendTimes(request, brokerId, 100);
+    sendTimes.addSendTimes(request, brokerId);
     return request.build();
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A gateway passes group requests to the coordinator. KafkaJS joins again after {@code
@@ -165,15 +166,10 @@ class GatewayGroupTest {
   @ParameterizedTest
   @CsvSource({"false, false", "false, true", "true, false", "true, true"})
   void refusesCommitOfEarlierConnection(boolean changesGateway, boolean movesCoordinator) {
-    if (changesGateway) {
-      // A client leaves a gateway that still runs only after a timeout.
-      cluster.simulator.runFor(Duration.ofSeconds(1));
-    }
     SimulatedKafkaClient delayed =
         moveMember(changesGateway ? listOtherBrokers().getLast() : gateway);
     assertThat(commitOffset(member.client, 10)).isEqualTo(Errors.NONE);
     if (movesCoordinator) {
-
       cluster.drainCoordinator();
       assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
     }
@@ -182,6 +178,38 @@ class GatewayGroupTest {
     cluster.simulator.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  /** A response does not prove that the client still uses the connection. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCommitsBehindDelayedHeartbeatAtNextCoordinator(boolean killsCoordinator) {
+    SimulatedKafkaClient delayed = moveMember(listOtherBrokers().getLast());
+    SimulatedKafkaClient current = member.client;
+    assertThat(commitOffset(current, 10)).isEqualTo(Errors.NONE);
+    if (killsCoordinator) {
+      cluster.getCoordinator().getMachine().killProcess();
+    } else {
+      cluster.drainCoordinator();
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    member.client = delayed;
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+    delayed.sendRequest(member.createCommit(TOPIC, 5), KAFKAJS_VERSION);
+    delayed.sendRequest(member.createCommit(TOPIC, 6), KAFKAJS_VERSION);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+    assertThat(commitOffset(current, 11)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsCommitOfIdleConnectionAtNextCoordinator() {
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    cluster.getCoordinator().getMachine().killProcess();
+
+    assertThat(commitOffset(member.client, 2)).isEqualTo(Errors.NONE);
   }
 
   @Test
