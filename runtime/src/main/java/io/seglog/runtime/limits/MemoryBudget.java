@@ -1,8 +1,11 @@
 package io.seglog.runtime.limits;
 
+import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** A number of bytes that the loops of a process reserve before they allocate. Thread-safe. */
 public final class MemoryBudget {
@@ -15,7 +18,8 @@ public final class MemoryBudget {
 
   private final long limitBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
-  private final Map<String, Account> accountsByName = new ConcurrentHashMap<>();
+  private final Map<String, WeakReference<Account>> accountsByName = new ConcurrentHashMap<>();
+  private int sweepThresholdCount;
 
   public MemoryBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -31,16 +35,35 @@ public final class MemoryBudget {
 
   /** Returns a reservation of 0 bytes, which may grow to the whole limit. */
   public Reservation openReservation() {
-    return new Reservation(new AtomicLong(), USE_WITHOUT_ACCOUNT);
+    return new Reservation(createAccount(), USE_WITHOUT_ACCOUNT);
   }
 
   public Account createAccount() {
     return new Account();
   }
 
-  /** Returns the same account for equal names. It is never removed, so the names must be few. */
+  /**
+   * Returns the same account for equal names, while it or one of its reservations is referenced.
+   * Then it is removed, because nothing bounds the number of token principals.
+   */
   public Account getAccount(String name) {
-    return accountsByName.computeIfAbsent(name, _ -> createAccount());
+    Account account = findAccount(name);
+    return account != null ? account : addAccountIfAbsent(name);
+  }
+
+  private @Nullable Account findAccount(String name) {
+    WeakReference<Account> reference = accountsByName.get(name);
+    return reference == null ? null : reference.get();
+  }
+
+  private synchronized Account addAccountIfAbsent(String name) {
+    if (accountsByName.size() > sweepThresholdCount) {
+      accountsByName.values().removeIf(reference -> reference.refersTo(null));
+      sweepThresholdCount = 2 * accountsByName.size();
+    }
+    Account account = Objects.requireNonNullElseGet(findAccount(name), this::createAccount);
+    accountsByName.put(name, new WeakReference<>(account));
+    return account;
   }
 
   /** The reservations of one client, which together cannot take the whole budget. */
@@ -51,18 +74,18 @@ public final class MemoryBudget {
 
     /** Returns a reservation of 0 bytes. */
     public Reservation openReservation() {
-      return new Reservation(accountBytes, USE_BY_ACCOUNT);
+      return new Reservation(this, USE_BY_ACCOUNT);
     }
   }
 
   /** The bytes of one owner, which uses it on one thread at a time. */
   public final class Reservation {
-    private final AtomicLong accountBytes;
+    private final Account account;
     private final Threshold defaultThreshold;
     private long sizeBytes;
 
-    private Reservation(AtomicLong accountBytes, Threshold defaultThreshold) {
-      this.accountBytes = accountBytes;
+    private Reservation(Account account, Threshold defaultThreshold) {
+      this.account = account;
       this.defaultThreshold = defaultThreshold;
     }
 
@@ -87,11 +110,11 @@ public final class MemoryBudget {
 
     /** Adds {@code addedBytes}, or returns false if that would exceed {@code threshold}. */
     public boolean tryGrowWithin(long addedBytes, Threshold threshold) {
-      if (!tryAddBytes(accountBytes, addedBytes, threshold.accountFraction())) {
+      if (!tryAddBytes(account.accountBytes, addedBytes, threshold.accountFraction())) {
         return false;
       }
       if (!tryAddBytes(reservedBytes, addedBytes, threshold.budgetFraction())) {
-        accountBytes.addAndGet(-addedBytes);
+        account.accountBytes.addAndGet(-addedBytes);
         return false;
       }
       sizeBytes += addedBytes;
@@ -102,7 +125,7 @@ public final class MemoryBudget {
     public void resize(long newSizeBytes) {
       if (newSizeBytes != sizeBytes) {
         reservedBytes.addAndGet(newSizeBytes - sizeBytes);
-        accountBytes.addAndGet(newSizeBytes - sizeBytes);
+        account.accountBytes.addAndGet(newSizeBytes - sizeBytes);
         sizeBytes = newSizeBytes;
       }
     }
