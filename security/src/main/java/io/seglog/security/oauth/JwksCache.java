@@ -3,6 +3,7 @@ package io.seglog.security.oauth;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import io.seglog.protocol.Failures;
@@ -14,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -24,6 +26,8 @@ public final class JwksCache {
   private static final Logger LOG = LoggerFactory.getLogger(JwksCache.class);
   private static final long FILE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_RSA_KEY_BITS = 2048;
+  private static final List<KeyOperation> SIGNATURE_OPERATIONS =
+      List.of(KeyOperation.SIGN, KeyOperation.VERIFY);
   static final int MAX_WAITER_COUNT = 1024;
 
   /** Bounds the load that tokens with invented key ids put on the source. */
@@ -33,7 +37,7 @@ public final class JwksCache {
    * The keys after a refresh.
    *
    * @param refreshStartNanos when the last completed refresh started
-   * @param isStale whether it failed, so that {@code keys} are older
+   * @param isStale whether it failed, so that {@code keys} are older, or found no usable key
    */
   record Snapshot(List<JWK> keys, long refreshStartNanos, boolean isStale) {}
 
@@ -71,7 +75,8 @@ public final class JwksCache {
     } else {
       Path file = directory.resolve(location);
       cache = new JwksCache(JwksSource.fromFile(file), file.toString(), FILE_INTERVAL_NANOS, clock);
-      cache.snapshot = new Snapshot(cache.loadKeys(), clock.getNanoTime(), false);
+      cache.snapshot =
+          new Snapshot(cache.requireKeys(cache.loadKeys()), clock.getNanoTime(), false);
     }
     metrics.registerGauge(
         "security_jwks_stale",
@@ -89,17 +94,20 @@ public final class JwksCache {
         && (ageNanos < MIN_REFRESH_INTERVAL_NANOS || !(previous.isStale || hasWaiters()))) {
       return false;
     }
+    List<JWK> keys = previous.keys;
     try {
-      snapshot = new Snapshot(loadKeys(), startNanos, false);
+      // A set without a usable key replaces the previous one too, which revokes the last key.
+      keys = loadKeys();
+      snapshot = new Snapshot(requireKeys(keys), startNanos, false);
       if (previous.isStale || !snapshot.keys.equals(previous.keys)) {
         LOG.info("loaded {} keys from {}", snapshot.keys.size(), description);
       }
       loggedFailure = "";
     } catch (IOException e) {
-      snapshot = new Snapshot(previous.keys, startNanos, true);
+      snapshot = new Snapshot(keys, startNanos, true);
       if (!loggedFailure.equals(e.toString())) {
         loggedFailure = e.toString();
-        LOG.error("keeping the previous {} keys: {}", previous.keys.size(), e.getMessage());
+        LOG.error("continuing with {} keys: {}", keys.size(), e.getMessage());
       }
     }
     takeWaiters().forEach(Runnable::run);
@@ -129,18 +137,19 @@ public final class JwksCache {
   }
 
   private List<JWK> loadKeys() throws IOException {
-    List<JWK> keys;
     try {
-      keys =
-          JWKSet.parse(source.readText()).toPublicJWKSet().getKeys().stream()
-              .filter(JwksCache::isSigningKey)
-              .toList();
+      return JWKSet.parse(source.readText()).toPublicJWKSet().getKeys().stream()
+          .filter(JwksCache::isSigningKey)
+          .toList();
     } catch (IOException e) {
       throw new IOException("cannot read " + description + ": " + e, e);
     } catch (ParseException | RuntimeException e) {
       throw new IOException(
           description + " is not a JSON Web Key Set: " + Failures.quoteText(e.toString()), e);
     }
+  }
+
+  private List<JWK> requireKeys(List<JWK> keys) throws IOException {
     if (keys.isEmpty()) {
       throw new IOException(
           "%s has no EC signing key, and no RSA signing key of at least %d bits"
@@ -151,6 +160,8 @@ public final class JwksCache {
 
   private static boolean isSigningKey(JWK key) {
     return (key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
+        && (key.getKeyOperations() == null
+            || !Collections.disjoint(key.getKeyOperations(), SIGNATURE_OPERATIONS))
         && (key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_KEY_BITS));
   }
 }

@@ -6,6 +6,7 @@ import com.nimbusds.jose.crypto.ECDSAVerifier;
 import com.nimbusds.jose.crypto.RSASSAVerifier;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.KeyType;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -97,11 +98,18 @@ public final class TokenVerifier {
   private Result<Token> checkToken(String text, List<JWK> keys) {
     try {
       SignedJWT token = SignedJWT.parse(text);
-      if (!ALGORITHMS.contains(token.getHeader().getAlgorithm())) {
+      JWSAlgorithm algorithm = token.getHeader().getAlgorithm();
+      if (!ALGORITHMS.contains(algorithm)) {
         return refuseToken("has an algorithm that is not one of " + ALGORITHMS);
       }
-      List<JWK> candidates =
-          keys.stream().filter(JWKMatcher.forJWSHeader(token.getHeader())::matches).toList();
+      // JWKMatcher.forJWSHeader would also need the header's x5t#S256, which a key may omit.
+      JWKMatcher matcher =
+          new JWKMatcher.Builder()
+              .keyType(KeyType.forAlgorithm(algorithm))
+              .keyID(token.getHeader().getKeyID())
+              .algorithms(algorithm, null)
+              .build();
+      List<JWK> candidates = keys.stream().filter(matcher::matches).toList();
       for (JWK key : candidates) {
         if (isSignedBy(token, key)) {
           return checkClaims(token.getJWTClaimsSet(), key);

@@ -18,6 +18,7 @@ import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
@@ -37,6 +38,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -163,7 +165,7 @@ class TokenVerifierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({",", "<html>", "null", "'{\"keys\":[]}'", "'{\"keys\":[null]}'"})
+  @CsvSource({",", "<html>", "null", "'{\"keys\":[null]}'"})
   void keepsLastKeysWhileSourceFails(@Nullable String text) throws JOSEException {
     publishedText = text;
     assertThat(pollAfterSeconds(300)).isFalse();
@@ -181,6 +183,42 @@ class TokenVerifierTest {
   }
 
   @Test
+  void revokesLastKeyIfSetBecomesEmpty() throws JOSEException {
+    verifyToken(signToken(key, CLAIMS));
+    Token token = results.removeFirst().getValue();
+    publishKeys();
+
+    assertThat(pollAfterSeconds(300)).isTrue();
+    assertThat(token.isKeyListed().getAsBoolean()).isFalse();
+    assertThat(cache.getSnapshot().isStale()).isTrue();
+    assertThat(describeResult(signToken(key, CLAIMS))).contains("key is unknown");
+
+    publishKeys(key);
+    pollAfterSeconds(5);
+    assertThat(describeResult(signToken(key, CLAIMS))).startsWith("a for");
+  }
+
+  @Test
+  void acceptsCertificateThumbprintThatKeyOmits() throws JOSEException {
+    var token =
+        new JWSObject(
+            new JWSHeader.Builder(JWSAlgorithm.ES256)
+                .keyID(key.getKeyID())
+                .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]))
+                .build(),
+            new Payload(encodeJson(CLAIMS)));
+    token.sign(new ECDSASigner(key));
+    assertThat(describeResult(token.serialize())).startsWith("a for");
+  }
+
+  @Test
+  void refusesOtherAlgorithmThanKeyNames() throws JOSEException {
+    publishKeys(new ECKey.Builder(key).algorithm(JWSAlgorithm.ES384).build());
+    pollAfterSeconds(300);
+    assertThat(describeResult(signToken(key, CLAIMS))).contains("is not signed by a key");
+  }
+
+  @Test
   void startsOnlyWithFileThatHasSigningKey(@TempDir Path directory) throws Exception {
     Path file = directory.resolve("keys.json");
     var metrics = new Metrics();
@@ -188,6 +226,7 @@ class TokenVerifierTest {
         List.of(
             new OctetSequenceKeyGenerator(256).generate(),
             new RSAKeyGenerator(1024, true).generate(),
+            new ECKeyGenerator(Curve.P_256).keyOperations(Set.of(KeyOperation.ENCRYPT)).generate(),
             new ECKeyGenerator(Curve.P_256).keyUse(KeyUse.ENCRYPTION).generate());
     Files.writeString(file, new JWKSet(unusableKeys).toString(false));
     assertThatThrownBy(() -> JwksCache.fromSettings(SETTINGS, directory, clock, metrics))
