@@ -60,3 +60,8 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The p99 of synced writes on {{ $labels.instance }} exceeds 25 ms."}
+      - alert: SeglogTokenKeysStale
+        expr: seglog_security_jwks_stale == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot refresh the keys that sign tokens."}

@@ -19,6 +19,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -33,6 +34,10 @@ import javax.security.auth.login.AppConfigurationEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
@@ -41,6 +46,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
@@ -77,6 +83,9 @@ class KafkaLoginTest {
         "allow alice all topic alice",
         "allow * all topic listed",
         "allow oauth:team|1 all topic team",
+        "allow oauth:team|2 all topic expiry",
+        "allow oauth:js all topic kafkajs",
+        "allow oauth:js read group kafkajs",
         "allow oauth:admin describe topic team");
     files.appendLines(
         "users.conf", Users.createEntry("sha512", PASSWORD).replaceAll(" SCRAM-SHA-256\\S+", ""));
@@ -87,7 +96,7 @@ class KafkaLoginTest {
     cluster = new TestCluster(3, settings);
     cluster.startCluster();
     broker = cluster.readState().brokers().getFirst();
-    for (String topic : List.of("alice", "listed", "team")) {
+    for (String topic : List.of("alice", "listed", "team", "expiry", "kafkajs")) {
       cluster.getAdmin().createTopic(topic, 1, Map.of()).join();
     }
   }
@@ -206,6 +215,52 @@ class KafkaLoginTest {
   }
 
   @Test
+  void closesConnectionIfWaitingFetchGetsRecordsAfterExpiry() throws Exception {
+    var partition = new FetchPartition().setPartitionMaxBytes(1024).setFetchOffset(1);
+    var fetch =
+        new FetchRequestData()
+            .setMaxWaitMs(20_000)
+            .setMinBytes(1)
+            .setTopics(
+                List.of(new FetchTopic().setTopic("expiry").setPartitions(List.of(partition))));
+    try (var producer = createTokenProducer("team|2");
+        var expired = new RawClient();
+        var valid = new RawClient()) {
+      producer.send(new ProducerRecord<>("expiry", "before")).get();
+      expired.requireOutcome(
+          expired.sendToken(IdentityProvider.signToken(key, "team|2", SHORT_LIFETIME, 0)), "");
+      valid.requireOutcome(valid.sendToken(signLongToken(key, "team|2")), "");
+      RequestHeader header = expired.sendRequest(fetch, (short) 4);
+      valid.sendRequest(fetch, (short) 4);
+      Thread.sleep(SHORT_LIFETIME.plusSeconds(2));
+      producer.send(new ProducerRecord<>("expiry", "after")).get();
+
+      var response = (FetchResponseData) valid.readResponse(header);
+      assertThat(FetchResponse.recordsSize(response.responses().getFirst().partitions().getFirst()))
+          .isPositive();
+      assertThatThrownBy(() -> expired.readResponse(header))
+          .isInstanceOfAny(EOFException.class, SocketException.class);
+    }
+  }
+
+  @Test
+  void kafkaJsRenewsTokensThroughGatewayWithinItsRules() {
+    var builder =
+        new ProcessBuilder(
+            "node",
+            Programs.HOME.resolve("system-tests/src/test/clients/kafkajs_token.cjs").toString(),
+            cluster.readState().kafkaBootstrap(),
+            files.getFile("ca.pem").toString());
+    builder.environment().put("NODE_PATH", Programs.HOME.resolve(".tools/node_modules").toString());
+    assertThat(Programs.runProgram(builder, key.toJSONString()).requireSuccess().lines())
+        .containsExactly(
+            "consumed: 0,1,2,3,4,5,6,7",
+            "errors: 0",
+            "other topic: TOPIC_AUTHORIZATION_FAILED",
+            "other issuer: KafkaJSSASLAuthenticationError");
+  }
+
+  @Test
   void followsRotationAndSurvivesOutageOfKeySource() throws Exception {
     ECKey newKey = provider.publishKey();
     try (var client = new RawClient();
@@ -215,6 +270,9 @@ class KafkaLoginTest {
       try {
         TestCluster.waitUntil(
             "the keys are stale", () -> files.readMetric(broker, "security_jwks_stale") == 1);
+        assertThat(Programs.HOME.resolve("distribution/config/alerts.yml"))
+            .content()
+            .contains("expr: seglog_security_jwks_stale == 1");
         laterClient.requireOutcome(laterClient.sendToken(signLongToken(key, "team|1")), "");
         try (var deferredClient = new RawClient()) {
           String token = signLongToken(provider.publishKey(), "team|1");
@@ -354,13 +412,21 @@ class KafkaLoginTest {
     }
 
     private ApiMessage callApi(ApiMessage request) throws IOException {
-      var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) 1, "raw", 0);
+      return readResponse(sendRequest(request, (short) 1));
+    }
+
+    private RequestHeader sendRequest(ApiMessage request, short version) throws IOException {
+      var header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, "raw", 0);
       byte[] frame =
           Utils.toArray(
-              RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) 1));
+              RequestUtils.serialize(header.data(), header.headerVersion(), request, version));
       var output = new DataOutputStream(socket.getOutputStream());
       output.writeInt(frame.length);
       output.write(frame);
+      return header;
+    }
+
+    private ApiMessage readResponse(RequestHeader header) throws IOException {
       var input = new DataInputStream(socket.getInputStream());
       return AbstractResponse.parseResponse(
               ByteBuffer.wrap(input.readNBytes(input.readInt())), header)

@@ -74,6 +74,8 @@ class MonitoringTest {
             .matcher(Files.readString(ALERT_RULES))
             .results()
             .map(match -> "\n" + match.group())
+            // Only a broker with OAuth exports this one, which KafkaLoginTest checks.
+            .filter(name -> !name.equals("\nseglog_security_jwks_stale"))
             .toList();
     assertThat(fetchPage(getUrl("/metrics"))).contains(names).doesNotContain("clicks");
   }

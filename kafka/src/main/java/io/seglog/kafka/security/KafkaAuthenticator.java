@@ -23,6 +23,7 @@ import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.TopicNameCache;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -122,6 +123,9 @@ public final class KafkaAuthenticator implements CallGuard {
   public void filterResponse(ApiMessage response) {
     if (authorizer != null) {
       authorizer.filterResponse(response);
+    }
+    if (session != null && !closed && response instanceof FetchResponseData fetchResponse) {
+      session.closeIfRecordsFollowExpiry(fetchResponse);
     }
   }
 

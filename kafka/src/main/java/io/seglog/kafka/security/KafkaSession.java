@@ -6,13 +6,15 @@ import io.seglog.runtime.Environment;
 import io.seglog.security.Login;
 import io.seglog.security.PeerSession;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.requests.FetchResponse;
 
 /**
  * Ends an authenticated connection when its credential is revoked or expires. Java and KafkaJS
  * reauthenticate (KIP-368) only before they send, so an expiry closes it at the next other request.
  */
 final class KafkaSession {
-  /** Bounds how long after the expiry a waiting Fetch can still return records. */
+  /** Bounds how long after the expiry an idle or waiting client can still reauthenticate. */
   private static final long CLOSE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final PeerSession session;
@@ -45,6 +47,16 @@ final class KafkaSession {
     session.reportExpiry(connection.getRemoteAddress());
     connection.close();
     return false;
+  }
+
+  /** A Fetch that waits past the expiry may return only without records. */
+  void closeIfRecordsFollowExpiry(FetchResponseData response) {
+    if (hasExpiry()
+        && response.responses().stream()
+            .flatMap(topic -> topic.partitions().stream())
+            .anyMatch(partition -> FetchResponse.recordsSize(partition) > 0)) {
+      checkExpiry();
+    }
   }
 
   String getPrincipalName() {
