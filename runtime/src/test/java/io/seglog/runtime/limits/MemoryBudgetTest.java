@@ -2,7 +2,6 @@ package io.seglog.runtime.limits;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.lang.ref.Reference;
 import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.Test;
 
@@ -30,7 +29,7 @@ class MemoryBudgetTest {
 
     assertThat(budget.getAccount("first").openReservation().tryGrow(1)).isFalse();
     assertThat(budget.getAccount("second").openReservation().tryGrow(25)).isTrue();
-    Reference.reachabilityFence(reservation);
+    assertThat(reservation.getSizeBytes()).isEqualTo(75);
     assertThat(budget.getReservedBytes()).isEqualTo(100);
   }
 
