@@ -11,7 +11,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 
-/** The APIs that one loop serves. It answers ApiVersions with exactly the registered versions. */
+/** The APIs that one loop serves. It answers ApiVersions with the registered versions. */
 public final class ApiRegistry {
   private record Api<R extends AbstractRequest>(
       int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
@@ -49,7 +49,7 @@ public final class ApiRegistry {
     requireNonNull(apisByKey.get(call.getHeader().apiKey())).dispatchCall(call);
   }
 
-  ApiVersionsResponseData listVersions(Errors error) {
+  ApiVersionsResponseData listVersions(Errors error, Map<ApiKeys, Integer> versionLimits) {
     var response = new ApiVersionsResponseData().setErrorCode(error.code());
     apisByKey.forEach((key, api) -> {
       // librdkafka disables gzip, snappy and lz4 unless Produce is advertised from version 0.
@@ -60,7 +60,7 @@ public final class ApiRegistry {
               new ApiVersionsResponseData.ApiVersion()
                   .setApiKey(key.id)
                   .setMinVersion(minVersion)
-                  .setMaxVersion((short) api.maxVersion()));
+                  .setMaxVersion(versionLimits.getOrDefault(key, api.maxVersion()).shortValue()));
     });
     return response;
   }
@@ -73,6 +73,8 @@ public final class ApiRegistry {
     call.getConnection()
         .setProfile(ClientProfile.fromHandshake(call.getHeader(), call.getRequest().data()));
     call.sendResponse(
-        listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
+        listVersions(
+            call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST,
+            ClientProfile.getVersionLimits(call.getRequest().data())));
   }
 }

@@ -31,6 +31,7 @@ enum ClientLibrary {
   static final int KAFKAJS_PRODUCE_VERSION = 7;
   static final int KAFKAJS_FIND_COORDINATOR_VERSION = 2;
 
+  private static final String KAFKA_PYTHON_NAME = "kafka-python";
   private static final int KAFKAJS_MEMBERSHIP_VERSION = 3;
   private static final int KAFKAJS_OFFSET_FETCH_VERSION = 4;
   private static final int KAFKAJS_OFFSET_COMMIT_VERSION = 5;
@@ -45,7 +46,7 @@ enum ClientLibrary {
       case "apache-kafka-java" -> JAVA;
       case "sarama" -> SARAMA;
       // kafka-python 2 names itself only on its first connection, and all must get one route.
-      case "", "kafka-python" -> UNNAMED;
+      case "", KAFKA_PYTHON_NAME -> UNNAMED;
       // Bindings of librdkafka send their own name, and mention librdkafka in the version.
       default ->
           name.startsWith("confluent-kafka")
@@ -54,6 +55,11 @@ enum ClientLibrary {
               ? LIBRDKAFKA
               : OTHER;
     };
+  }
+
+  static boolean isKafkaPython2(ApiVersionsRequestData request) {
+    return request.clientSoftwareName().equals(KAFKA_PYTHON_NAME)
+        && request.clientSoftwareVersion().startsWith("2.");
   }
 
   /**

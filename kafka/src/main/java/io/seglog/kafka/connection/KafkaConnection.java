@@ -353,7 +353,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       }
     } else if (keyId == ApiKeys.API_VERSIONS.id) {
       // A newer client reads this refusal as version 0, and retries with a listed version.
-      ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION);
+      ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION, Map.of());
       completeCall(
           responses.reserveSlot(0, openReservation()),
           encodeResponse(buffer.getInt(Integer.BYTES), refusal, (short) 0));
