@@ -105,8 +105,18 @@ A model that wrote none of the above read the code, and tested it in the simulat
 
 Wrong guess: I first replaced only a partition's first ListOffsets result. The simulator passed, and the real KafkaJS skipped 100 of 100 records, because each of its fetchers lists the partition.
 
-**Still open.** For 45 s after a fault, OffsetFetch returns a listed end to every member, because KafkaJS may then list on another broker than the one that has seen its OffsetFetch. A group whose policy changes to `earliest`
-in that time skips the history of a range without a commit (`givesListedEndToNoEarliestMemberSoonAfterFault`, expected to fail). Omitting it then too would make unchanged `latest` groups skip after faults, which is far more common.
+That fix left one loss. For 45 s after a fault, OffsetFetch returned a listed end to every member, because KafkaJS may then list on another broker than the one that has seen its OffsetFetch.
+An `earliest` member that joined in that time skipped the history.
+
+| Who gets a listed end from OffsetFetch after a fault | Assessment |
+|---|---|
+| Nobody | Not built. A `latest` member would skip whenever two brokers name different gateways. |
+| A client with the same host and client id | Not built. A new deployment with another policy has both. |
+| The member that listed it, stored with each start | Not built. It needs a member id per range in the shard, although KafkaJS has one policy per topic. |
+| **A member that has listed an end of that topic as its start** | Chosen. The topic's name is in the member's stored state, so it survives the coordinator and ends with the member. |
+
+The tests are `givesListedEndToNoEarliestMemberSoonAfterFault`, now for each fault, and `returnsListedEndAsOffsetOfItsMemberSoonAfterFault`.
+The cost: a new `latest` member gets the stored end only if it is KafkaJS, and lists on the connection of its OffsetFetch. Otherwise it starts at the current end, as every new owner does on Kafka.
 
 Read, and left as it is: a KafkaJS restart more than 45 s after a fault, and a recreation after its marker was evicted, both apply `latest` as Kafka does. A shard recovery can lose a start as it can a commit.
 

@@ -113,6 +113,9 @@ final class GroupMembers {
     /** Whether the member is a native client that starts at {@code LATEST}. */
     boolean startsAtLatest;
 
+    /** The subscribed topics for which a Kafka member has applied {@code latest}. */
+    final Set<String> latestTopics = new TreeSet<>();
+
     /** Whether the classic member's last heartbeat since its assignment may make it join again. */
     boolean mayRejoin;
 
@@ -226,6 +229,7 @@ final class GroupMembers {
     MemberState member = getMember(memberId);
     Set<String> previousTopics = member.getKafkaTopics();
     member.subscription = subscription;
+    member.latestTopics.retainAll(subscription.topics());
     if (member.assignmentHistory == null) {
       previousTopics.stream()
           .filter(name -> !subscription.topics().contains(name))
@@ -261,6 +265,20 @@ final class GroupMembers {
         .map(member -> member.subscription)
         .noneMatch(subscription ->
             subscription.topics().contains(name) || !subscription.pattern().isEmpty());
+  }
+
+  /** Records that the member has listed an end as its start in each of the topics {@code names}. */
+  void recordLatestTopics(String memberId, List<String> names) {
+    MemberState member = getMember(memberId);
+    if (member.latestTopics.addAll(
+        names.stream().filter(member.subscription.topics()::contains).toList())) {
+      group.onStateChange();
+    }
+  }
+
+  boolean hasLatestTopic(String memberId, String name) {
+    MemberState member = membersById.get(memberId);
+    return member != null && member.latestTopics.contains(name);
   }
 
   List<String> listFencedMemberIds() {
@@ -312,6 +330,7 @@ final class GroupMembers {
             .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
             .setIsFenced(member.isFenced)
             .setStartsAtLatest(member.startsAtLatest)
+            .addAllLatestTopics(member.latestTopics)
             .setNeedsMetadataRefresh(member.needsMetadataRefresh);
     if (member.assignmentHistory != null) {
       snapshot.setHistory(member.assignmentHistory.takeSnapshot());
@@ -343,6 +362,7 @@ final class GroupMembers {
     member.isFenced = snapshot.getIsFenced();
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
     member.startsAtLatest = snapshot.getStartsAtLatest();
+    member.latestTopics.addAll(snapshot.getLatestTopicsList());
     member.joinBrokerId = snapshot.hasJoinBrokerId() ? snapshot.getJoinBrokerId() : null;
     member.commitOrder.commitConnection =
         snapshot.hasCommitConnection() ? snapshot.getCommitConnection() : null;

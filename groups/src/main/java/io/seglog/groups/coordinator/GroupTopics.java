@@ -169,14 +169,14 @@ final class GroupTopics {
 
   /** Removes the starts that are for Kafka members, unless one has to resume there. */
   static GroupOffsetsResponse selectStarts(
-      Optional<HostedGroup> group, GroupOffsetsResponse offsets) {
+      Optional<HostedGroup> group, String memberId, GroupOffsetsResponse offsets) {
     GroupOffsetsResponse.Builder response = offsets.toBuilder().clearTopics();
     for (TopicOffsets topic : offsets.getTopicsList()) {
       List<RangeStart> starts =
           group
               .filter(HostedGroup::isActive)
               .flatMap(active -> active.getTopics().findTopic(topic.getTopic()))
-              .flatMap(tracked -> tracked.selectStarts(topic))
+              .flatMap(tracked -> tracked.selectStarts(memberId, topic))
               .orElseGet(() ->
                   topic.getStartsList().stream()
                       .filter(start -> start.getSource() == RangeStart.Source.NATIVE_LATEST)

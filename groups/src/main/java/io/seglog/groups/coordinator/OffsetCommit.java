@@ -48,6 +48,11 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       callback.accept(Result.ofFailure(ErrorCode.UNKNOWN_MEMBER, "the sender is not a member"));
       return;
     }
+    group
+        .getMembers()
+        .recordLatestTopics(
+            request.getMember().getMemberId(),
+            request.getTopicsList().stream().map(TopicOffsets::getTopic).toList());
     runTopics(
         (ends, done) ->
             group

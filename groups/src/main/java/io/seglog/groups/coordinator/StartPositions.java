@@ -129,16 +129,17 @@ final class StartPositions {
 
   /**
    * Records a fetch of the offsets, and returns the {@code starts} that it may have. After a fault,
-   * a member may list its end on another broker, so a listed end then applies to every policy.
+   * a member may list its end on another broker, so one that {@code usesLatest} then gets a listed
+   * end as its offset. Any other gets it only by listing the end, which reveals its policy.
    */
-  List<RangeStart> selectStarts(List<RangeStart> starts) {
+  List<RangeStart> selectStarts(List<RangeStart> starts, boolean usesLatest) {
     fetchedRanges.or(assignedRanges);
     return starts.stream()
         .filter(start ->
             start.getSource() != RangeStart.Source.OBSERVED
                 || resumableRanges.get(start.getRangeIndex()))
         .map(start ->
-            start.getIsOnlyForLatest() && isInGracePeriod()
+            start.getIsOnlyForLatest() && usesLatest && isInGracePeriod()
                 ? start.toBuilder().clearIsOnlyForLatest().build()
                 : start)
         .toList();

@@ -212,11 +212,12 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   }
 
   /** As {@link StartPositions#selectStarts}. */
-  Optional<List<RangeStart>> selectStarts(TopicOffsets offsets) {
+  Optional<List<RangeStart>> selectStarts(String memberId, TopicOffsets offsets) {
     if (current == null || !isCurrentTopic(offsets.getTopicId())) {
       return Optional.empty();
     }
-    List<RangeStart> starts = current.starts().selectStarts(offsets.getStartsList());
+    boolean usesLatest = group.getMembers().hasLatestTopic(memberId, name);
+    List<RangeStart> starts = current.starts().selectStarts(offsets.getStartsList(), usesLatest);
     checkPositions();
     return Optional.of(starts);
   }

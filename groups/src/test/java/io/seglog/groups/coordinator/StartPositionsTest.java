@@ -126,6 +126,6 @@ class StartPositionsTest implements StartPositions.Owner {
   }
 
   private List<RangeStart> fetchStarts() {
-    return starts.selectStarts(shard.fetchEntry().getStarts().getRangesList());
+    return starts.selectStarts(shard.fetchEntry().getStarts().getRangesList(), /* usesLatest= */ false);
   }
 }

@@ -18,8 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A range has two records before a KafkaJS member subscribes, which never commits. */
 class ListedStartTest {
@@ -74,18 +72,32 @@ class ListedStartTest {
         .isEqualTo(2);
   }
 
-  /**
-   * A member's ListOffsets may then go to another broker, so OffsetFetch returns the listed end.
-   */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionFailedError.class)
-  void givesListedEndToNoEarliestMemberSoonAfterFault() {
+  @ParameterizedTest
+  @EnumSource
+  void givesListedEndToNoEarliestMemberSoonAfterFault(Fault fault) {
     member.resolvePosition(TOPIC, LATEST_TIMESTAMP);
-    injectFault(Fault.COORDINATOR_DRAIN);
+    injectFault(fault);
     member.reconnect(KAFKAJS);
     member.leaveGroup();
 
     assertThat(startMember().resolvePosition(TOPIC, EARLIEST_TIMESTAMP)).isZero();
+  }
+
+  /** The member's ListOffsets may then go to a broker that has not seen its OffsetFetch. */
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void returnsListedEndAsOffsetOfItsMemberSoonAfterFault(Fault fault) {
+    member.resolvePosition(TOPIC, LATEST_TIMESTAMP);
+    cluster.appendRecords(TOPIC, 0, 3);
+    injectFault(fault);
+    member.reconnect(KAFKAJS);
+
+    member.takeRanges(TOPIC, 1);
+
+    assertThat(ClassicMember.fetchOffset(member.client, TOPIC, 4)).isEqualTo(2);
+    assertThat(ClassicMember.fetchOffset(cluster.connectKafkaClient(KAFKAJS), TOPIC, 4))
+        .as("the fetch of a lag monitor")
+        .isEqualTo(NO_OFFSET);
   }
 
   @Test
