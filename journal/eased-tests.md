@@ -59,3 +59,20 @@ A further model-run review, by a reader that made none of these changes:
 | 7f0e3b4f | `OverloadTest` sends its 1,000 creations from twenty clients instead of one | **Lost a case; restored** as `completesCreationsThatOverflowTheQueueOfOneRouter`, with the original load. It requires refusals by the router, which the original did not check. |
 | 39eb1c41 | `FullShardTest.reportsRefusedAppendsInHealth` uses one shard of 64 KiB instead of five that share 192 KiB | **As strict.** The refusal in the old layout was the bug that the commit fixed. `exceedsShareOnlyWhileFollowerHasMemory` checks the report in that layout. Both also require the setting's name, the gauge and the recovery, and the setup now fails on any refused append. |
 | 832f7176 | `RingPlacementTest.keepsPairWhileFewBrokersJoin` permits a change to a pair with an added broker | **The old test was wrong, and the new one too weak; tightened.** It let all 12 pairs change, to any pair with an added broker. It now requires each pair exactly: the ring's if that names an added broker, which 3 do, and otherwise the old one. |
+
+## Changed for 0.4
+
+A model-run review, by a reader that made none of these changes. It compared each test's commits; only the restored case was run for it.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| aaf507cd, 962f9cfd | `GroupRecreationTest.acceptsReturnedOffsetsOfRegainedRange` commits under the records' ranges instead of constructed ones | **The old call was ambiguous; as strict otherwise.** Both topics had returned offset 1 of range 0, so accepting it was the loss that `refusesOffsetOfDeletedTopic` forbids. The steps and the stored offsets are unchanged. A constructed range is now also refused up to its position at a revocation, even if only the new topic had it. The changelog has the upgrade step. |
+| edc7a351 | `cleanerReportsDamageInsteadOfCopyingIt` runs with little free space, as `...IfSpaceIsLow` | **Stricter.** It keeps its three assertions, and waits for the file's deletion instead of any pass. With ample space the old behavior destroyed a copy; `cleanerKeepsFileWithDamagedChunkUntilItsReplicaIsDeleted` has that case. |
+| 672d4202 | `SimulatedKafkaClient` sends ApiVersions 2 instead of 0 for an unnamed library | **As strict.** Its correlation id is not 0, so the broker still sees an unnamed library, and still compares its records. With version 0, those tests would have stopped reaching the comparison. The aiokafka client keeps version 0. |
+| f08a57cb | `givesUpUnknownPositionOnlyForFetchOfNewOwner` sends the fetch on the member's connection | **Stricter.** The old case required a rebalance for another connection's fetch, which was the bug. That fetch remains and must cause none, and the member's own has the old expected results. |
+| 1132e86e | `GroupApiVersionsTest` sends a software name | **Lost a case; restored** as `servesUnnamedMemberOnItsGateway`. Old versions come mostly from clients without a name, which no longer ran the ten versions. |
+| da070cd1 | `GroupShardOutageTest.continuesOnNextCoordinatorDuringOutage` kills the coordinator instead of draining it | **Stricter.** The assertions are unchanged. A drain must now keep the members, which `keepsMembersInDrainWithoutEntry` checks in the same outage. |
+| da070cd1 | Its `keepsMemberOnActiveHolderUntilNextCoordinatorCanLoadIt` expects the move during the outage | **Lost a case; already restored** by dd7732a1, with an evicted entry. The replacement still requires the member's commit in the outage and its heartbeat afterward, without a join. |
+| 5ef7ed97 | `LocalityTest.keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic` is no longer expected to fail, and permits extra leaders at one of eight seeds | **Stricter in what it enforces.** The limit of 2.25 applied to the mean, and any number of seeds could exceed 2. It now applies to each seed. No test demands two leaders at every seed any more, and [that bug](bugs/shared-topic-adds-third-leader.md) is still open. |
+| 5e3dc347 | `StateMemoryTest` became `MemoryLimitsTest` | **As strict.** It has the same three rows, byte counts and results, and twelve more rows. |
+| 5e3dc347 | `FullShardTest`, `LeaderMemoryTest`, `SharedCapacityTest` and `UnverifiedCopyTest` add their bytes to the `MemoryTree` instead of a gauge | **As strict.** Both calls add a source to the real usage. The amounts, timing and assertions are unchanged. |

@@ -158,7 +158,9 @@ public final class GroupCoordinator {
                           // Only the next coordinator knows which starts the members may get.
                           wasActive && hosted.orElseThrow().isDiscarded()
                               ? Result.ofFailure(HostedGroup.DISCARDED)
-                              : result.map(offsets -> GroupTopics.selectStarts(hosted, request.getMemberId(), offsets)));
+                              : result.map(offsets ->
+                                  GroupTopics.selectStarts(
+                                      hosted, request.getMemberId(), offsets)));
               hosted.ifPresentOrElse(
                   group -> group.getTopics().fetchOffsets(request, respond),
                   () -> new OffsetReader(context.shards()).fetchOffsets(request, respond));

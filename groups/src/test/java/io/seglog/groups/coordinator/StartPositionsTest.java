@@ -126,6 +126,7 @@ class StartPositionsTest implements StartPositions.Owner {
   }
 
   private List<RangeStart> fetchStarts() {
-    return starts.selectStarts(shard.fetchEntry().getStarts().getRangesList(), /* usesLatest= */ false);
+    return starts.selectStarts(
+        shard.fetchEntry().getStarts().getRangesList(), /* usesLatest= */ false);
   }
 }

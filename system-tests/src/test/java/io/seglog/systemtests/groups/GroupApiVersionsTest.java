@@ -11,6 +11,7 @@ import java.util.Map;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
@@ -69,6 +70,12 @@ class GroupApiVersionsTest {
           .isSubsetOf(Errors.NONE, Errors.MEMBER_ID_REQUIRED);
       return response;
     }
+
+    FindCoordinatorResponseData.Coordinator findCoordinator(String group) {
+      var request =
+          new FindCoordinatorRequest.Builder(new FindCoordinatorRequestData().setKey(group));
+      return ((FindCoordinatorResponse) sendRequest(request)).coordinators().getFirst();
+    }
   }
 
   @ParameterizedTest
@@ -77,16 +84,27 @@ class GroupApiVersionsTest {
     String name = "version-" + maxVersion;
     cluster.getAdmin().createTopic(name, 1, Map.of()).join();
     int coordinatorId = CheckedGroup.findCoordinator(cluster, name, name);
-    try (var connection = WireClient.connectNamed(cluster, coordinatorId)) {
+    runMember(WireClient.connectNamed(cluster, coordinatorId), coordinatorId, name, maxVersion);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void servesUnnamedMemberOnItsGateway(int maxVersion) {
+    String name = "unnamed-" + maxVersion;
+    cluster.getAdmin().createTopic(name, 1, Map.of()).join();
+    int gatewayId;
+    try (var connection = new WireClient(cluster, 0)) {
+      gatewayId = new VersionedClient(connection, maxVersion).findCoordinator(name).nodeId();
+    }
+    runMember(new WireClient(cluster, gatewayId), gatewayId, name, maxVersion);
+  }
+
+  /** Closes {@code connection}, whose broker must name itself as the coordinator. */
+  private static void runMember(WireClient connection, int brokerId, String name, int maxVersion) {
+    try (connection) {
       var client = new VersionedClient(connection, maxVersion);
-      var found =
-          (FindCoordinatorResponse)
-              client.sendRequest(
-                  new FindCoordinatorRequest.Builder(
-                      new FindCoordinatorRequestData().setKey(name)));
-      assertThat(found.coordinators().getFirst().port())
-          .isEqualTo(
-              Address.parse(cluster.readState().getBroker(coordinatorId).kafkaAddress()).port());
+      assertThat(client.findCoordinator(name).port())
+          .isEqualTo(Address.parse(cluster.readState().getBroker(brokerId).kafkaAddress()).port());
 
       JoinGroupResponseData member = joinGroup(client, name);
       client.sendRequest(
