@@ -14,6 +14,7 @@ import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.connection.FrameMemory;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
@@ -118,7 +119,7 @@ final class KafkaAdapter {
 
   /** Starts serving {@code connection}, and releases {@code firstFrame} if it has been read. */
   ConnectionHandler adoptConnection(
-      Connection connection, @Nullable ByteBuf firstFrame, Runnable closeListener) {
+      Connection connection, ClientNetwork clientNetwork, @Nullable ByteBuf firstFrame, Runnable closeListener) {
     pauseDetector.recordRun();
     var handler =
         new KafkaConnection(
@@ -129,6 +130,7 @@ final class KafkaAdapter {
             requestMemory,
             smallProduceMemory,
             frameMemory);
+    handler.setNetwork(clientNetwork);
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.connection.FrameGate;
 import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.gateway.GatewayMethods;
@@ -29,6 +30,8 @@ import io.seglog.runtime.network.Network;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.security.BrokerSecurity;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -56,7 +59,7 @@ public final class KafkaListener {
   /** Element i is confined to data loop i. A pause may precede the creation of its adapter. */
   private final @Nullable PauseDetector[] pauseDetectors;
 
-  private Cancellable socket = Cancellable.NONE;
+  private final List<Cancellable> sockets = new ArrayList<>();
   private int nextLoopIndex;
   private boolean draining;
   private boolean drainPending;
@@ -105,7 +108,7 @@ public final class KafkaListener {
   public void drainConnections(Runnable callback) {
     draining = true;
     // KafkaJS handles a refused connection safely, but not one that closes after its request.
-    socket.cancel();
+    closeSockets();
     // One loop's connections can add to the retries of another, which the second pass awaits.
     drainLoops(() ->
         drainLoops(() -> {
@@ -139,8 +142,7 @@ public final class KafkaListener {
         (drain, done) -> done.accept(isRemovalStarted && drain.hasReconnectingProducer()),
         closesPort -> {
           if (closesPort) {
-            socket.cancel();
-            socket = Cancellable.NONE;
+            closeSockets();
           }
           queryDrains(
               (drain, done) ->
@@ -159,9 +161,14 @@ public final class KafkaListener {
     return broker.links().hasCutLink();
   }
 
-  /** Binds the listener's socket. Call it on the control loop. */
-  public void listen(Network network, Address address) throws IOException {
-    socket = network.listen(address, this::acceptConnection);
+  /** Binds a socket for the clients of {@code clientNetwork}. Call it on the control loop. */
+  public void listen(Network network, Address address, ClientNetwork clientNetwork) throws IOException {
+    sockets.add(network.listen(address, connection -> acceptConnection(connection, clientNetwork)));
+  }
+
+  private void closeSockets() {
+    sockets.forEach(Cancellable::cancel);
+    sockets.clear();
   }
 
   private void drainLoops(Runnable callback) {
@@ -189,7 +196,7 @@ public final class KafkaListener {
   }
 
   /** Accepts a connection on the control loop. */
-  public ConnectionHandler acceptConnection(Connection connection) {
+  private ConnectionHandler acceptConnection(Connection connection, ClientNetwork clientNetwork) {
     int loopIndex = nextLoopIndex;
     nextLoopIndex = (loopIndex + 1) % adapters.length;
     BrokerSecurity security = broker.security();
@@ -225,7 +232,7 @@ public final class KafkaListener {
         connection.transferTo(
             broker.dataLoops().get(loopIndex).getEventLoop(),
             moved ->
-                getAdapter(loopIndex).adoptConnection(moved, firstFrame, limiter::releaseClient));
+                getAdapter(loopIndex).adoptConnection(moved, clientNetwork, firstFrame, limiter::releaseClient));
       }
 
       @Override

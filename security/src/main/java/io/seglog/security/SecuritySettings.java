@@ -33,15 +33,15 @@ public final class SecuritySettings {
    * Throws {@link IllegalArgumentException} if other hosts could use the broker without
    * credentials.
    */
-  public static void requireSafeListener(Settings settings, String listenHost)
+  public static void requireSafeListener(Settings settings, String key, String listenHost)
       throws UnknownHostException {
     if (settings.getValue(DIRECTORY).isEmpty()
         && !settings.getValue(ALLOW_UNAUTHENTICATED)
         && !InetAddress.getByName(listenHost).isLoopbackAddress()) {
       throw new IllegalArgumentException(
-          "listen.host=%s is not a loopback address, and authentication is off; set %s, or on a trusted network set %s=true"
+          "%s=%s is not a loopback address, and authentication is off; set %s, or on a trusted network set %s=true"
               .formatted(
-                  Failures.quoteText(listenHost), DIRECTORY.key(), ALLOW_UNAUTHENTICATED.key()));
+                  key, Failures.quoteText(listenHost), DIRECTORY.key(), ALLOW_UNAUTHENTICATED.key()));
     }
   }
 }

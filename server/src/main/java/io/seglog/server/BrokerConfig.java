@@ -12,15 +12,15 @@ import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
-import io.seglog.runtime.config.SettingsFile;
 import io.seglog.security.SecuritySettings;
 import io.seglog.security.oauth.OAuthSettings;
 import io.seglog.storage.StorageSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Loads and validates a broker's settings, and derives the values that depend on several. */
@@ -42,7 +42,7 @@ public final class BrokerConfig {
           .flatMap(List::stream)
           .toList();
 
-  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "");
+  private static final Pattern WILDCARD_HOST = Pattern.compile("[0.:]*");
 
   /** Each loop has its own links and group commit, so more loops make every record dearer. */
   private static final int CORES_PER_DATA_LOOP = 4;
@@ -54,21 +54,29 @@ public final class BrokerConfig {
 
   /** Reads a configuration file. Throws {@link IllegalArgumentException} if it is invalid. */
   public static Settings loadSettings(Path file) throws IOException {
-    Map<String, String> valuesByKey = SettingsFile.readValues(file);
+    return loadSettings(SettingSources.ofFile(file));
+  }
+
+  /** Merges {@code sources}. Throws {@link IllegalArgumentException} if the result is invalid. */
+  public static Settings loadSettings(SettingSources sources) throws IOException {
+    Map<String, String> valuesByKey = sources.readValues();
     Settings settings = validateSettings(valuesByKey);
     for (Setting<?> setting : BrokerSettings.REQUIRED) {
       if (valuesByKey.getOrDefault(setting.key(), "").isEmpty()) {
-        throw new IllegalArgumentException(file + " must set " + setting.key());
+        throw new IllegalArgumentException(
+            "--set, %s or %s must set %s"
+                .formatted(
+                    SettingSources.formatVariableName(setting),
+                    sources.file() == null ? "a --config file" : sources.file(),
+                    setting.key()));
       }
     }
     OAuthSettings.requireCompleteSettings(settings, SecuritySettings.DIRECTORY);
-    SecuritySettings.requireSafeListener(settings, settings.getValue(BrokerSettings.LISTEN_HOST));
-    for (Setting<String> directory :
-        List.of(BrokerSettings.DATA_DIRECTORY, SecuritySettings.DIRECTORY)) {
-      String path = settings.getValue(directory);
-      if (!path.isEmpty()) {
-        settings = settings.withValue(directory, file.toAbsolutePath().resolveSibling(path));
-      }
+    SecuritySettings.requireSafeListener(
+        settings, BrokerSettings.LISTEN_HOST.key(), settings.getValue(BrokerSettings.LISTEN_HOST));
+    for (NamedListener listener : settings.getValue(BrokerSettings.KAFKA_LISTENERS)) {
+      SecuritySettings.requireSafeListener(
+          settings, "kafka.listeners: " + listener.name(), listener.bindAddress().host());
     }
     return settings;
   }
@@ -78,12 +86,33 @@ public final class BrokerConfig {
     var settings = new Settings(valuesByKey);
     settings.validateValues(ALL_SETTINGS);
     String host = getAdvertisedHost(settings);
-    if (WILDCARD_HOSTS.contains(host)) {
+    if (isWildcardHost(host)) {
       throw new IllegalArgumentException(
           "clients cannot connect to the wildcard address \"%s\"; set advertised.host"
               .formatted(host));
     }
+    requireDistinctAddresses(settings);
     return settings;
+  }
+
+  static boolean isWildcardHost(String host) {
+    return WILDCARD_HOST.matcher(host).matches();
+  }
+
+  /** The bind reports the conflicts that only name resolution reveals. */
+  private static void requireDistinctAddresses(Settings settings) {
+    var listeners = new ArrayList<NamedListener>();
+    for (Setting<Integer> port :
+        List.of(BrokerSettings.PORT, BrokerSettings.KAFKA_PORT, BrokerSettings.HTTP_PORT)) {
+      var advertised = new Address(getAdvertisedHost(settings), settings.getValue(port));
+      listeners.add(new NamedListener(port.key(), getListenAddress(settings, port), advertised));
+    }
+    for (NamedListener listener : settings.getValue(BrokerSettings.KAFKA_LISTENERS)) {
+      for (NamedListener other : listeners) {
+        listener.requireNoConflict(other);
+      }
+      listeners.add(listener);
+    }
   }
 
   public static Address getListenAddress(Settings settings, Setting<Integer> port) {
@@ -128,6 +157,10 @@ public final class BrokerConfig {
         .setHost(getAdvertisedHost(settings))
         .setPort(settings.getValue(BrokerSettings.PORT))
         .setKafkaPort(settings.getValue(BrokerSettings.KAFKA_PORT))
+        .addAllKafkaEndpoints(
+            settings.getValue(BrokerSettings.KAFKA_LISTENERS).stream()
+                .map(NamedListener::toEndpoint)
+                .toList())
         .setHttpPort(settings.getValue(BrokerSettings.HTTP_PORT))
         .setDatacenter(settings.getValue(BrokerSettings.DATACENTER))
         .setRack(settings.getValue(BrokerSettings.RACK))

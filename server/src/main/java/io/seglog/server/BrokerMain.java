@@ -42,17 +42,18 @@ public final class BrokerMain {
 
   private BrokerMain() {}
 
+  /** The local launcher's entry point. Its brokers share an environment, so it reads none. */
   public static void main(String[] arguments) {
-    runBroker(Path.of(arguments[0]), /* isRestored= */ false);
+    runBroker(SettingSources.ofFile(Path.of(arguments[0])), /* isRestored= */ false);
   }
 
   /**
    * Runs until the process is signalled. On a failure, prints its cause and exits with status 1 or
    * {@link #EXIT_REFUSED}.
    */
-  public static void runBroker(Path configFile, boolean isRestored) {
+  public static void runBroker(SettingSources sources, boolean isRestored) {
     try {
-      Settings settings = BrokerConfig.loadSettings(configFile);
+      Settings settings = BrokerConfig.loadSettings(sources);
       Path dataDirectory = Path.of(settings.getValue(BrokerSettings.DATA_DIRECTORY));
       try (var disk = new FileSystemDisk(dataDirectory)) {
         if (isRestored) {

@@ -21,7 +21,7 @@ public final class BrokerSettings {
           "data.dir",
           "Directory of all stored data, relative to the configuration file. Required.");
   public static final Setting<String> LISTEN_HOST =
-      createHost("listen.host", "127.0.0.1", "Address to which every listener binds.");
+      createHost("listen.host", "127.0.0.1", "Address to which port, kafka.port and http.port bind.");
   public static final Setting<String> ADVERTISED_HOST =
       createHost(
           "advertised.host",
@@ -32,6 +32,13 @@ public final class BrokerSettings {
           "port", 9093, 1, MAX_PORT, "TCP port of the native protocol, and UDP port of gossip.");
   public static final Setting<Integer> KAFKA_PORT =
       Setting.ofInteger("kafka.port", 9092, 1, MAX_PORT, "TCP port of the Kafka protocol.");
+  public static final Setting<List<NamedListener>> KAFKA_LISTENERS =
+      new Setting<>(
+          "kafka.listeners",
+          "",
+          "Further Kafka listeners, as NAME=HOST:PORT or NAME=HOST:PORT/ADVERTISED_HOST:PORT,"
+              + " separated by commas.",
+          NamedListener::parseList);
   public static final Setting<Integer> HTTP_PORT =
       Setting.ofInteger(
           "http.port", 9094, 1, MAX_PORT, "TCP port of the health checks, metrics and console.");
@@ -118,6 +125,7 @@ public final class BrokerSettings {
           ADVERTISED_HOST,
           PORT,
           KAFKA_PORT,
+          KAFKA_LISTENERS,
           HTTP_PORT,
           DATACENTER,
           RACK,

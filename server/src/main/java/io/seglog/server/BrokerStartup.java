@@ -3,6 +3,7 @@ package io.seglog.server;
 import io.seglog.kafka.KafkaListener;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.gateway.LinkMonitor;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
@@ -206,7 +207,10 @@ final class BrokerStartup {
       network.listen(address, acceptor::acceptConnection);
       broker
           .kafkaListener()
-          .listen(network, BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT));
+          .listen(network, BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT), ClientNetwork.DEFAULT);
+      for (NamedListener listener : settings.getValue(BrokerSettings.KAFKA_LISTENERS)) {
+        broker.kafkaListener().listen(network, listener.bindAddress(), new ClientNetwork(listener.name()));
+      }
       broker
           .controlLoop()
           .membership()

@@ -1,7 +1,11 @@
 package io.seglog.cli.command;
 
 import io.seglog.server.BrokerMain;
+import io.seglog.server.SettingSources;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -17,9 +21,16 @@ public final class ServerCommand implements Runnable {
   @Option(
       names = "--config",
       paramLabel = "FILE",
-      required = true,
       description = "Properties file with the broker's settings.")
-  Path configFile;
+  @Nullable Path configFile;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description =
+          "Broker setting; an empty value restores the default. Repeatable. Overrides environment"
+              + " variables such as SEGLOG_BROKER_ID, which override the file.")
+  List<String> assignments = new ArrayList<>();
 
   @Option(
       names = "--restored",
@@ -30,6 +41,6 @@ public final class ServerCommand implements Runnable {
 
   @Override
   public void run() {
-    BrokerMain.runBroker(configFile, restored);
+    BrokerMain.runBroker(new SettingSources(configFile, System.getenv(), assignments), restored);
   }
 }

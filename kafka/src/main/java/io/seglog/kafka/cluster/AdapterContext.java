@@ -60,7 +60,7 @@ public record AdapterContext(
 
   public GatewaySelector createGatewaySelector(KafkaCall<?> call) {
     return new GatewaySelector(
-        getMembership(),
+        getMembership(), call.getConnection().getNetwork(),
         call.getConnection().getRemoteAddress().host(),
         call.getHeader().clientId());
   }

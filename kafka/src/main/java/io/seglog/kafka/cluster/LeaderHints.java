@@ -1,5 +1,6 @@
 package io.seglog.kafka.cluster;
 
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.message.BrokerInfo;
@@ -13,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Collects the brokers to which one response redirects a client (KIP-951). */
 public final class LeaderHints {
   private final Membership membership;
+  private final ClientNetwork network;
   private final boolean enabled;
   private final Map<Integer, BrokerInfo> brokersById = new TreeMap<>();
 
   /** {@code enabled} tells whether the version of the response has fields for hints. */
-  public LeaderHints(Membership membership, boolean enabled) {
+  public LeaderHints(Membership membership, ClientNetwork network, boolean enabled) {
+    this.network = network;
     this.enabled = enabled;
     this.membership = membership;
   }
@@ -28,16 +31,16 @@ public final class LeaderHints {
 
   /** Returns whether the route of {@code failure} names a live leader, and if so adds it. */
   public boolean addLeader(Failure failure) {
-    Member leader = enabled ? findLiveLeader(failure) : null;
+    BrokerInfo leader = enabled ? findLiveLeader(failure) : null;
     if (leader != null) {
-      brokersById.put(leader.getBrokerId(), leader.info());
+      brokersById.put(leader.getBrokerId(), leader);
     }
     return leader != null;
   }
 
   /** Returns whether {@code failure} only says that another live broker leads the range. */
   public boolean isLeaderChange(Failure failure) {
-    Member leader = failure.getCode() == ErrorCode.NOT_LEADER ? findLiveLeader(failure) : null;
+    BrokerInfo leader = failure.getCode() == ErrorCode.NOT_LEADER ? findLiveLeader(failure) : null;
     return leader != null && leader.getBrokerId() != membership.getLocalMember().getBrokerId();
   }
 
@@ -45,9 +48,9 @@ public final class LeaderHints {
     return brokersById.values();
   }
 
-  private @Nullable Member findLiveLeader(Failure failure) {
+  private @Nullable BrokerInfo findLiveLeader(Failure failure) {
     Member leader =
         failure.hasRoute() ? membership.findMember(failure.getRoute().getLeaderId()) : null;
-    return leader == null || leader.isDead() ? null : leader;
+    return leader == null || leader.isDead() ? null : network.findBrokerInfo(leader.info());
   }
 }

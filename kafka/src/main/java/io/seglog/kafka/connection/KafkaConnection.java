@@ -74,6 +74,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final RequestGate requestGate;
   private final Map<Class<?>, Object> statesByClass = new LinkedHashMap<>(4);
   private final List<Runnable> closeListeners = new ArrayList<>(0);
+  private ClientNetwork network = ClientNetwork.DEFAULT;
   private ClientProfile profile = ClientProfile.DEFAULT;
   private final Map<ApiKeys, Short> versionsByApi = new EnumMap<>(ApiKeys.class);
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
@@ -117,6 +118,14 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     sendTimeBound = new SendTimeBound(environment, responses, startNanos);
     // A producer with acks=0 closes as soon as its socket has taken the last request.
     connection.enableDrainOnPeerClose();
+  }
+
+  public ClientNetwork getNetwork() {
+    return network;
+  }
+
+  public void setNetwork(ClientNetwork network) {
+    this.network = network;
   }
 
   public void setRegistry(ApiRegistry registry) {

@@ -1,5 +1,6 @@
 package io.seglog.kafka.gateway;
 
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
@@ -15,9 +16,9 @@ import java.util.List;
  * only on what all its connections share. Every broker serves every client, so no guarantee depends
  * on brokers agreeing. Thread-safe.
  */
-public record GatewaySelector(Membership membership, String clientHost, String clientId) {
+public record GatewaySelector(Membership membership, ClientNetwork network, String clientHost, String clientId) {
   public Member selectGateway() {
-    return selectGateway(membership.listMembers(), clientHost, clientId);
+    return selectGateway(listCandidates(), clientHost, clientId);
   }
 
   /**
@@ -27,7 +28,11 @@ public record GatewaySelector(Membership membership, String clientHost, String c
   public boolean shouldReleaseClient() {
     Member localMember = membership.getLocalMember();
     return (localMember.state() != BrokerState.ACTIVE || localMember.load().getHasCutLink())
-        && createFitnessOrder(membership.listMembers()).compare(selectGateway(), localMember) > 0;
+        && createFitnessOrder(listCandidates()).compare(selectGateway(), localMember) > 0;
+  }
+
+  private List<Member> listCandidates() {
+    return network.filterMembers(membership.listMembers());
   }
 
   static Member selectGateway(List<Member> members, String clientHost, String clientId) {

@@ -1,6 +1,7 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.coordinator.CoordinatorLocator;
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.gateway.GatewaySelector;
 import io.seglog.membership.Member;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 record FindCoordinatorHandler(
     CoordinatorLocator locator,
     ClientProfile profile,
+    ClientNetwork network,
     @Nullable GatewaySelector gatewaySelector,
     Runnable connectionCloser) {
   void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
@@ -74,7 +76,12 @@ record FindCoordinatorHandler(
           .setErrorMessage(result.getFailure().getMessage());
     }
     BrokerInfo broker =
-        (gatewaySelector == null ? result.getValue() : gatewaySelector.selectGateway()).info();
+        network.findBrokerInfo((gatewaySelector == null ? result.getValue() : gatewaySelector.selectGateway()).info());
+    if (broker == null) {
+      return coordinator
+          .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
+          .setErrorMessage("the coordinator has no listener " + network.listenerName());
+    }
     return coordinator
         .setNodeId(broker.getBrokerId())
         .setHost(broker.getHost())

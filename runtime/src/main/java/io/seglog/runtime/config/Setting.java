@@ -16,6 +16,8 @@ public record Setting<T>(
 
   private static final Pattern PATH = Pattern.compile("(?![\"'~$])(?!.*\\s#)[^,;]*");
 
+  private static final Pattern URL_WITH_SECRET = Pattern.compile("://.*[@?]");
+
   public static Setting<String> ofText(String key, String defaultValue, String description) {
     return new Setting<>(key, defaultValue, description, text -> text);
   }
@@ -81,8 +83,14 @@ public record Setting<T>(
     try {
       return parser.apply(text.strip());
     } catch (IllegalArgumentException e) {
+      String reason = String.valueOf(e.getMessage());
+      if (URL_WITH_SECRET.matcher(text).find()) {
+        throw new IllegalArgumentException(
+            "%s is invalid (its URL may hold a secret, and is not shown): %s"
+                .formatted(key, reason.replaceFirst("(?s)\\S*://.*", "...")));
+      }
       throw new IllegalArgumentException(
-          "%s=%s is invalid: %s".formatted(key, Failures.quoteText(text), e.getMessage()), e);
+          "%s=%s is invalid: %s".formatted(key, Failures.quoteText(text), reason), e);
     }
   }
 
