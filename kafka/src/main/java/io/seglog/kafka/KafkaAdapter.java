@@ -119,7 +119,10 @@ final class KafkaAdapter {
 
   /** Starts serving {@code connection}, and releases {@code firstFrame} if it has been read. */
   ConnectionHandler adoptConnection(
-      Connection connection, ClientNetwork clientNetwork, @Nullable ByteBuf firstFrame, Runnable closeListener) {
+      Connection connection,
+      ClientNetwork clientNetwork,
+      @Nullable ByteBuf firstFrame,
+      Runnable closeListener) {
     pauseDetector.recordRun();
     var handler =
         new KafkaConnection(

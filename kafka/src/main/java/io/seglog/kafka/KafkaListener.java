@@ -162,7 +162,8 @@ public final class KafkaListener {
   }
 
   /** Binds a socket for the clients of {@code clientNetwork}. Call it on the control loop. */
-  public void listen(Network network, Address address, ClientNetwork clientNetwork) throws IOException {
+  public void listen(Network network, Address address, ClientNetwork clientNetwork)
+      throws IOException {
     sockets.add(network.listen(address, connection -> acceptConnection(connection, clientNetwork)));
   }
 
@@ -232,7 +233,8 @@ public final class KafkaListener {
         connection.transferTo(
             broker.dataLoops().get(loopIndex).getEventLoop(),
             moved ->
-                getAdapter(loopIndex).adoptConnection(moved, clientNetwork, firstFrame, limiter::releaseClient));
+                getAdapter(loopIndex)
+                    .adoptConnection(moved, clientNetwork, firstFrame, limiter::releaseClient));
       }
 
       @Override

@@ -41,7 +41,10 @@ public final class SecuritySettings {
       throw new IllegalArgumentException(
           "%s=%s is not a loopback address, and authentication is off; set %s, or on a trusted network set %s=true"
               .formatted(
-                  key, Failures.quoteText(listenHost), DIRECTORY.key(), ALLOW_UNAUTHENTICATED.key()));
+                  key,
+                  Failures.quoteText(listenHost),
+                  DIRECTORY.key(),
+                  ALLOW_UNAUTHENTICATED.key()));
     }
   }
 }

@@ -21,7 +21,8 @@ public final class BrokerSettings {
           "data.dir",
           "Directory of all stored data, relative to the configuration file. Required.");
   public static final Setting<String> LISTEN_HOST =
-      createHost("listen.host", "127.0.0.1", "Address to which port, kafka.port and http.port bind.");
+      createHost(
+          "listen.host", "127.0.0.1", "Address to which port, kafka.port and http.port bind.");
   public static final Setting<String> ADVERTISED_HOST =
       createHost(
           "advertised.host",

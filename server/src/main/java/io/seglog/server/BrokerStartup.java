@@ -207,9 +207,14 @@ final class BrokerStartup {
       network.listen(address, acceptor::acceptConnection);
       broker
           .kafkaListener()
-          .listen(network, BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT), ClientNetwork.DEFAULT);
+          .listen(
+              network,
+              BrokerConfig.getListenAddress(settings, BrokerSettings.KAFKA_PORT),
+              ClientNetwork.DEFAULT);
       for (NamedListener listener : settings.getValue(BrokerSettings.KAFKA_LISTENERS)) {
-        broker.kafkaListener().listen(network, listener.bindAddress(), new ClientNetwork(listener.name()));
+        broker
+            .kafkaListener()
+            .listen(network, listener.bindAddress(), new ClientNetwork(listener.name()));
       }
       broker
           .controlLoop()

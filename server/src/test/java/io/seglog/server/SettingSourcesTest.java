@@ -32,9 +32,20 @@ class SettingSourcesTest {
             "SEGLOG_PORT", "tcp://127.0.0.1:9093",
             "SEGLOG_SERVICE_HOST", "127.0.0.1",
             "SEGLOG_JAVA_OPTIONS", "-Xmx1g");
-    assertThat(new SettingSources(file, environment, List.of("Broker.Id = 3", "cores=")).readValues())
+    assertThat(
+            new SettingSources(file, environment, List.of("Broker.Id = 3", "cores=")).readValues())
         .isEqualTo(
-            Map.of("broker.id", "3", "rack", "b", "port", "7", "datacenter", "x", "data.dir", directory.resolve("d").toString()));
+            Map.of(
+                "broker.id",
+                "3",
+                "rack",
+                "b",
+                "port",
+                "7",
+                "datacenter",
+                "x",
+                "data.dir",
+                directory.resolve("d").toString()));
   }
 
   @Test
@@ -71,7 +82,8 @@ class SettingSourcesTest {
 
   @Test
   void refusesListenersThatExceedGossipLimit() {
-    assertThatThrownBy(() -> loadSettings("kafka.listeners=a=127.0.0.2:1/" + "h".repeat(250) + ":1"))
+    assertThatThrownBy(
+            () -> loadSettings("kafka.listeners=a=127.0.0.2:1/" + "h".repeat(250) + ":1"))
         .hasMessageContaining("above the limit of 256");
   }
 
@@ -87,6 +99,7 @@ class SettingSourcesTest {
   }
 
   private static Settings loadSettings(String assignment) throws IOException {
-    return BrokerConfig.loadSettings(new SettingSources(null, REQUIRED_VARIABLES, List.of(assignment)));
+    return BrokerConfig.loadSettings(
+        new SettingSources(null, REQUIRED_VARIABLES, List.of(assignment)));
   }
 }

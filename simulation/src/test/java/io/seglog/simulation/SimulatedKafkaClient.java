@@ -78,10 +78,18 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
   /** Sends no ApiVersions request, like the further connections of kafka-python and KafkaJS. */
   public SimulatedKafkaClient(
       SimulatedCluster cluster, Environment environment, SimulatedBroker broker) {
+    this(cluster, environment, getKafkaAddress(broker));
+  }
+
+  /** Connects to the listener at {@code address}, and sends no ApiVersions request. */
+  public SimulatedKafkaClient(SimulatedCluster cluster, Environment environment, Address address) {
     simulator = cluster.getSimulator();
+    connection = environment.network().connect(address, this);
+  }
+
+  private static Address getKafkaAddress(SimulatedBroker broker) {
     BrokerInfo info = broker.findInstance().orElseThrow().context().info();
-    connection =
-        environment.network().connect(new Address(info.getHost(), info.getKafkaPort()), this);
+    return new Address(info.getHost(), info.getKafkaPort());
   }
 
   public ApiMessage callApi(ApiMessage request, int version) {

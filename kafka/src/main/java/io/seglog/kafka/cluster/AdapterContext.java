@@ -60,7 +60,8 @@ public record AdapterContext(
 
   public GatewaySelector createGatewaySelector(KafkaCall<?> call) {
     return new GatewaySelector(
-        getMembership(), call.getConnection().getNetwork(),
+        getMembership(),
+        call.getConnection().getNetwork(),
         call.getConnection().getRemoteAddress().host(),
         call.getHeader().clientId());
   }

@@ -62,7 +62,10 @@ final class PendingFetch {
             quota == null ? maxResponseBytes : quota.limitBytes(maxResponseBytes));
     minBytes = Math.min(request.minBytes(), maxBytes);
     hints =
-        new LeaderHints(context.getMembership(), call.getConnection().getNetwork(), call.getVersion() >= FIRST_LEADER_HINT_VERSION);
+        new LeaderHints(
+            context.getMembership(),
+            call.getConnection().getNetwork(),
+            call.getVersion() >= FIRST_LEADER_HINT_VERSION);
     awaitsRecords = minBytes > 0 && request.maxWaitMs() > 0;
     timer =
         context

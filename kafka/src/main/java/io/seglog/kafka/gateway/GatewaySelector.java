@@ -16,7 +16,8 @@ import java.util.List;
  * only on what all its connections share. Every broker serves every client, so no guarantee depends
  * on brokers agreeing. Thread-safe.
  */
-public record GatewaySelector(Membership membership, ClientNetwork network, String clientHost, String clientId) {
+public record GatewaySelector(
+    Membership membership, ClientNetwork network, String clientHost, String clientId) {
   public Member selectGateway() {
     return selectGateway(listCandidates(), clientHost, clientId);
   }

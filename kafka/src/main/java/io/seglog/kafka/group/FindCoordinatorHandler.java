@@ -76,7 +76,8 @@ record FindCoordinatorHandler(
           .setErrorMessage(result.getFailure().getMessage());
     }
     BrokerInfo broker =
-        network.findBrokerInfo((gatewaySelector == null ? result.getValue() : gatewaySelector.selectGateway()).info());
+        network.findBrokerInfo(
+            (gatewaySelector == null ? result.getValue() : gatewaySelector.selectGateway()).info());
     if (broker == null) {
       return coordinator
           .setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())

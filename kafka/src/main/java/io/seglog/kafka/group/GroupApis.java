@@ -73,7 +73,11 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             ? context.createGatewaySelector(call)
             : null;
     return new FindCoordinatorHandler(
-            context.broker().groups().getLocator(), profile, call.getConnection().getNetwork(), selector, createCloser(call))
+            context.broker().groups().getLocator(),
+            profile,
+            call.getConnection().getNetwork(),
+            selector,
+            createCloser(call))
         ::findCoordinators;
   }
 

@@ -357,7 +357,8 @@ final class ProduceResponder {
     KafkaCall<ProduceRequest> call = produce.getCall();
     var hints =
         new LeaderHints(
-            context.getMembership(), call.getConnection().getNetwork(),
+            context.getMembership(),
+            call.getConnection().getNetwork(),
             call.getVersion() >= FIRST_LEADER_HINT_VERSION && !produce.getProfile().usesGateway());
     boolean failed = false;
     boolean forwarded = false;

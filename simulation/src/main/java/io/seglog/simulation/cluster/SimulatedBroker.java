@@ -33,8 +33,8 @@ public final class SimulatedBroker {
 
   private final SimulatedCluster cluster;
   private final SimulatedMachine machine;
-  private final Settings settings;
   private final int id;
+  private Settings settings;
   private @Nullable Broker broker;
   private boolean diskFailing;
   private boolean diskCorrupted;
@@ -59,6 +59,11 @@ public final class SimulatedBroker {
 
   public Settings getSettings() {
     return settings;
+  }
+
+  /** Replaces the settings for the next start. */
+  public void setSettings(Settings settings) {
+    this.settings = settings;
   }
 
   /** Returns the production object, unless the process is stopped or still starting. */
