@@ -51,3 +51,32 @@ sessions, because a token that was forged with a leaked key can have any expiry.
 
 A user with only a SHA-512 verifier would take longer than an unknown one. If the file has such a user, every login derives both keys. A
 verifier with another iteration count than 4,096 still differs in time, but SCRAM sends that count to anyone who asks.
+
+## Independent check (model-run)
+
+Three brokers with 192 MiB of heap, an HTTPS key server on loopback, a clock skew of 2 s, and a client that writes raw frames.
+
+| Finding | Outcome |
+|---|---|
+| A valid key set without a usable key kept the previous keys, so removing a leaked only key revoked nothing. | Fixed: it replaces them, and counts as stale, so clients retry. A provider that wrongly serves an empty set now stops token logins. |
+| A waiting Fetch returned a record that was appended 7 s after the session's end. | Fixed: such a response closes the connection. An empty one does not, so a reauthentication can follow it. |
+| Each token principal kept two `MemoryBudget` accounts forever (found by reading). | Fixed with weak references, because reservations can outlive a connection and its principal. |
+| A key whose `key_ops` was `deriveKey` verified tokens. | Fixed. |
+| A valid token with an `x5t#S256` header was refused if its key had no certificate. | Fixed. |
+| With `write.rate=16KiB` and a 5 s token, 14 of 30 pipelined appends were stored before the connection closed. With `acks=0` the rest is lost. | Open. Excluding the paused time would let a client extend its session by exceeding its quota. |
+| A `JoinGroup` that waits is disconnected 30 s after the session's end. | Open. The client joins again. |
+| Nimbus multiplies `exp` and `nbf` by 1,000 without an overflow check, so `exp=-10^16` and `nbf=10^16` are accepted. | Left: only the provider can sign such a token. |
+
+| What held | Result |
+|---|---|
+| 47 tokens with odd headers, keys, claims and subjects | No other wrong outcome |
+| 15 pipelined or out-of-order SASL sequences, with both handshake versions | No request served without a login |
+| A key server that is down at the start, redirects, sends a byte per second, never ends, or nests 500,000 arrays | Stale; unknown keys disconnected; once loaded, known keys logged in within 60 ms |
+| 3,000 tokens of 15 KiB at once, half of the clients disconnecting; unknown key ids, then wrong signatures | No exit; a valid login from another address took 1.0 and 0.9 s |
+| Reauthentication behind a Fetch that outlasts the token | Succeeded |
+| Removing the user of a PLAIN session | Closed after 1.0 s |
+| KafkaJS through a gateway as `oauth:a\|b/c=d+e`, with `write.rate=64KiB` | 63.7 KiB/s, and usage under that label |
+| 16 checks removed in one run | A test of each failed |
+
+Two tests changed. The empty key set left `keepsLastKeysWhileSourceFails` for `revokesLastKeyIfSetBecomesEmpty`, which expects the opposite.
+`MonitoringTest` exempts `seglog_security_jwks_stale`, which only a broker with OAuth exports; `KafkaLoginTest` checks it and its alert's name.
