@@ -76,3 +76,8 @@ A model-run review, by a reader that made none of these changes. It compared eac
 | 5ef7ed97 | `LocalityTest.keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic` is no longer expected to fail, and permits extra leaders at one of eight seeds | **Stricter in what it enforces.** The limit of 2.25 applied to the mean, and any number of seeds could exceed 2. It now applies to each seed. No test demands two leaders at every seed any more, and [that bug](bugs/shared-topic-adds-third-leader.md) is still open. |
 | 5e3dc347 | `StateMemoryTest` became `MemoryLimitsTest` | **As strict.** It has the same three rows, byte counts and results, and twelve more rows. |
 | 5e3dc347 | `FullShardTest`, `LeaderMemoryTest`, `SharedCapacityTest` and `UnverifiedCopyTest` add their bytes to the `MemoryTree` instead of a gauge | **As strict.** Both calls add a source to the real usage. The amounts, timing and assertions are unchanged. |
+
+The same reader changed two cases of `ClientLimitationsAcceptance`, whose triggers no longer worked behind a gateway. Their assertions are unchanged, and nobody else has reviewed them.
+
+- `kafkaPythonIteratorRepeatsRecordsAtLeaderChange` moved the range's leader, which that client no longer sees. It now moves the client away from the broker of its delayed fetch.
+- `kafkaJsRetryOfKeylessRecordIsStoredTwice` withheld the first response for good, and with it the retry's on the same connection. It now releases both once the retry has been sent.

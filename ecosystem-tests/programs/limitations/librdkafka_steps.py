@@ -3,6 +3,8 @@
 Each step waits for a line of standard input, and prints one line.
 """
 import sys
+import time
+from threading import Thread
 
 from confluent_kafka import Consumer, KafkaException, TopicPartition
 from confluent_kafka.admin import AdminClient
@@ -40,6 +42,26 @@ def subscribe_to_absent_topic(bootstrap: str, topic: str) -> None:
     while (message := consumer.poll(1)) is None or message.error():
         pass
     print(message.offset())
+
+
+def consume_batch_across_rebalance(bootstrap: str, topic: str) -> None:
+    """Prints the offsets that two members get. The second joins while the first waits for a full batch."""
+    config = {"bootstrap.servers": bootstrap, "group.id": topic, "auto.offset.reset": "earliest",
+              "heartbeat.interval.ms": 200}
+    offsets: list[int] = []
+
+    def consume_batch(consumer: Consumer, timeout_seconds: int) -> None:
+        consumer.subscribe([topic])
+        offsets.extend(message.offset() for message in consumer.consume(100, timeout_seconds))
+
+    first, second = Consumer(config), Consumer(config)
+    thread = Thread(target=consume_batch, args=(first, 20))
+    thread.start()
+    while first.position([TopicPartition(topic, 0)])[0].offset < 10:
+        time.sleep(0.1)
+    consume_batch(second, 10)
+    thread.join()
+    print(offsets)
 
 
 globals()[sys.argv[1]](*sys.argv[2:])

@@ -162,6 +162,26 @@ class ClientLimitationsAcceptance {
     assertThat(javaClient.readValues(name)).containsExactly("on", "record");
   }
 
+  /** The producer's metadata has two partitions, of which the recreated topic lacks one. */
+  @Test
+  void kafkaJsRepeatsStoredPartOfSendAfterErrorOfOnePartition() throws IOException {
+    awaitResult(
+        javaClient.admin().createPartitions(Map.of(name, NewPartitions.increaseTo(2))).all());
+    gatherPartitions(2);
+    startClient(Library.KAFKAJS, "send");
+    assertThat(client.runStep("[{\"value\": \"old\"}]")).isEqualTo("stored at [0]");
+    javaClient.recreateTopic(name);
+    gatherPartitions(1);
+    javaClient.sendRecords(partition, 1);
+
+    // The partitioner gives each partition one of the records.
+    assertThat(client.runStep("[{\"value\": \"a\"}, {\"value\": \"b\"}]"))
+        .isEqualTo("stored at [2]");
+
+    assertThat(javaClient.readValues(name))
+        .isIn(List.of("record", "a", "a", "b"), List.of("record", "b", "a", "b"));
+  }
+
   @Test
   void kafkaJsRetryOfKeylessRecordIsStoredTwice() throws IOException {
     name += "-wide";
@@ -171,6 +191,11 @@ class ClientLimitationsAcceptance {
     client.startStep("[{\"value\": \"once\"}]");
     delay.awaitFrames(1);
     relay.removeDelays();
+    // Behind a gateway, the retry's response follows the delayed one on the same connection.
+    Delay retry = relay.delayRequests(ApiKeys.PRODUCE);
+    retry.awaitFrames(1);
+    delay.releaseFrames();
+    retry.releaseFrames();
 
     assertThat(client.readResult()).isEqualTo("stored at [0]");
 
@@ -194,7 +219,9 @@ class ClientLimitationsAcceptance {
     Delay delay = relay.delayResponses(ApiKeys.FETCH);
     startClient(Library.KAFKA_PYTHON, "read_offsets_after_pause");
     delay.awaitFrames(1);
-    moveLeader(partition);
+    // On Seglog, the leader that this client knows is its gateway.
+    List<Integer> ports = cluster.listKafkaAddresses().stream().map(Address::port).toList();
+    cluster.moveLeader(partition, ports.indexOf(delay.getLastBrokerPort()));
     delay.awaitFrames(2);
     assertThat(client.runStep("pause")).isEqualTo("paused");
     delay.releaseFrames();
@@ -219,6 +246,16 @@ class ClientLimitationsAcceptance {
         });
 
     assertThat(Long.parseLong(firstOffset.join())).isPositive();
+  }
+
+  @Test
+  void librdkafkaBatchConsumeDropsRecordsAtRebalance() throws IOException {
+    javaClient.sendRecords(partition, 10);
+
+    startClient(Library.LIBRDKAFKA, "consume_batch_across_rebalance");
+
+    assertThat(client.readResult()).isEqualTo("[]");
+    assertThat(javaClient.getCommittedOffset(name, partition)).isEqualTo(10);
   }
 
   @Test
@@ -410,6 +447,23 @@ class ClientLimitationsAcceptance {
     int leaderId = javaClient.getLeaderId(movedPartition);
     cluster.moveLeader(movedPartition, leaderId);
     waitUntil("the leader has changed", () -> javaClient.getLeaderId(movedPartition) != leaderId);
+  }
+
+  /** Makes one Produce request cover all partitions, as a gateway does on Seglog. */
+  private void gatherPartitions(int partitionCount) {
+    waitUntil(
+        "the topic has partitionCount=" + partitionCount,
+        () ->
+            javaClient
+                .findTopic(name)
+                .filter(topic -> topic.partitions().size() == partitionCount)
+                .isPresent());
+    if (cluster instanceof ReferenceKafka) {
+      IntStream.range(0, partitionCount)
+          .mapToObj(index -> new TopicPartition(name, index))
+          .filter(target -> javaClient.getLeaderId(target) != 0)
+          .forEach(this::moveLeader);
+    }
   }
 
   private void startClient(Library library, String scenario) throws IOException {

@@ -33,6 +33,12 @@ final class KafkaRelay implements AutoCloseable {
   static final class Delay {
     private final CountDownLatch release = new CountDownLatch(1);
     private final AtomicInteger frameCount = new AtomicInteger();
+    private volatile int lastBrokerPort;
+
+    /** Returns the port of the broker that has sent, or will get, the last delayed frame. */
+    int getLastBrokerPort() {
+      return lastBrokerPort;
+    }
 
     void awaitFrames(int count) {
       TestCluster.waitUntil(count + " frames are delayed", () -> frameCount.get() >= count);
@@ -143,6 +149,7 @@ final class KafkaRelay implements AutoCloseable {
       throws IOException, InterruptedException {
     Delay delay = delaysByKind.get(kind);
     if (delay != null) {
+      delay.lastBrokerPort = kind.isResponse() ? socket.getLocalPort() : socket.getPort();
       delay.frameCount.incrementAndGet();
       delay.release.await();
     }
