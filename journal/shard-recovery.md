@@ -91,6 +91,16 @@ The faults came from reading the code, from the simulator and from the command's
 Three expectations of dense offsets after the loss of two or more disks now expect a gap: two rows of `rebuildsChain`, and the test formerly called `continuesDenselyAndDecommissions...`.
 `electsNoLeaderAfterDamageWithoutSummary` is right: the test that it replaced was expected to fail, and demanded an unsafe election.
 
+A second model-run check compared those three expectations with their predecessors. The change is justified: `reusesNoOffsetOfSegmentThatOpenedJustBeforeLoss` shows that dense offsets are unsafe there.
+
+| Expectation | Verdict |
+|---|---|
+| `rebuildsChain`: "current, disks lost" and "later repair" | As strict. Each still compares the whole chain, and differs only in `end=G5`. The new row "current, one disk lost" keeps the dense case. |
+| `leavesGapsAndDecommissions...`, the report | Stricter. The gap count is still exact, and the missing brokers are checked too. |
+| The same test, the offsets | **Weaker.** `offset < 30` allowed exactly 0 to 29. `offset % MAX_RECORD_COUNT < 30` also allows no gap, two gaps, or another position after the gap. Other tests cover the gap's size in the rebuilt chain, and reused offsets. |
+
+An equally strict assertion allows only offsets below 20, and those from `MAX_RECORD_COUNT + 20` to `MAX_RECORD_COUNT + 29`. It passed in one run at the test's seed.
+
 Left as they are:
 
 - **The command does not give up a segment whose brokers may return.** That would need `declare-lost`, which is permanent and can end another shard's quorum.
