@@ -17,13 +17,13 @@ no second recovery.
 | One refusal, one grant, one silent acceptor | Wait 10 ms, then retry | Waiting for the third adds a timeout while a shard is down. Retrying at once reruns the function although the round usually succeeds. |
 | Unit of a rebuild | One interval | With the whole shard, two recovered shards at distance 2 would block five intervals instead of one. |
 | Name of a generation | Its founding term | Two recoveries on different sides of a partition can have the same number. |
-| Two acceptors lose data | `DATA_DAMAGED` after one round trip, until `acceptLoss` | Continuing from the survivor would silently revert a chosen value, such as an abort. |
+| Two acceptors lose data | Rebuild from the survivor; `--accept-data-loss` covers it | A second consent, `acceptLoss`, came first; see [the check](#independent-check). |
 | Limits in the log | In each register command | A field of every `CommandBatch` would cost clusters that use no register. |
 | Checker | A new search over compare-and-set steps | `LinearizabilityChecker` knows only creations and deletions of a topic id. |
 
 **Open:** in a small cluster, the loss of most brokers hits every shard, so the loss of two acceptors is the usual recovery, and it discards
 all registers although the survivors have nearly current copies. That is right for transaction outcomes. Credentials may prefer the stale
-copy. Whoever stores the first register also has to give `acceptLoss` a command and a line in the cluster's status.
+copy. Whoever stores the first register has to add it to the `possible_losses` of `shard recover`, and to decide what a missing value means.
 
 ## Wrong guesses
 
@@ -75,3 +75,32 @@ A cluster that uses no register pays nothing: three idle clusters had the same t
 
 Random schedules found seven of the model's nine mutations at seed 1, the kept floor at seed 3, and the copying rebuild only at seed 668.
 `LateAcceptSchedule` therefore scripts that order.
+
+## Independent check
+
+A model-run check by a reader who wrote none of the code.
+
+**A second consent blocked clusters that had no register.** After two neighbors were recovered, their leaders logged a loss and refused
+the interval until `acceptLoss`, which had no command. Three rules were possible:
+
+| Rule | Verdict |
+|---|---|
+| Add a command and a line in the status | It asks a question with one answer: the old voters have discarded their logs by then. |
+| Continue by itself only if no register was ever used | No survivor can prove that, and used clusters would still need the command. |
+| `shard recover --accept-data-loss` is the consent | Chosen. It deletes an operation, a flag, a backoff and an error code. |
+
+The path had never run under load. `RegisterSchedule` now recovers two or three neighbors as its callers start, so that no value is lost
+and the whole history must be linearizable. Merely dropping the consent failed 6 of 2,505 seeds with two losses, 22 of 4,963 with three,
+and 3 of 2,370 with one.
+
+| Defect | Fix |
+|---|---|
+| `REBUILDING` from a peer's earlier, unfinished generation counted as a second loss, and later replies of the single survivor were compared with no generation. | A shard records its own generation first. Rule 12 covers refusals, and all later calls of the attempt. |
+| A rebuilding peer ignored `record_generation`, so it could finish first and form a quorum with the sender's earlier generation. Found by reading. | It records the generation and still refuses. |
+| The identity update on a single survivor was a vote with a ballot that no quorum had promised. From a superseded leader, it overwrote a value that the other two had chosen: 4 of 3,993 seeds after the first two fixes. | The survivor gets only a `prepare`, and its version is copied. That is safe here, because every quorum contains the survivor. |
+
+A wrong guess: the remaining failures looked like an earlier generation of a third lost acceptor, which would have been a documented limit.
+They stayed with that generation stopped, and a trace showed the third defect. Afterwards, 8,441 seeds with two losses and 7,943 with three had no violation.
+
+By reading, ballots are unique across restarts (a random 63-bit incarnation), and `RegisterHistory` rejects stale reads and lost updates, as
+its table and the nine mutations show. It does not notice a function that is applied twice, which the API permits.

@@ -5,6 +5,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -50,7 +51,8 @@ final class AcceptorMap {
         IntStream.range(0, count)
             .mapToObj(index -> (interval + index) % firstHashes.length)
             .toList(),
-        count / 2 + 1);
+        count / 2 + 1,
+        Map.of());
   }
 
   private int countIntervals() {

@@ -41,7 +41,6 @@ final class IntervalRebuilder {
   private Acceptors peers;
   private Ballot floor = Ballot.getDefaultInstance();
 
-  /** {@code callback} gets {@code DATA_DAMAGED} if the rebuild needs an operator's decision. */
   IntervalRebuilder(
       Proposer proposer,
       LocalShard shard,
@@ -58,66 +57,62 @@ final class IntervalRebuilder {
   }
 
   void startRebuild() {
-    Consumer<Result<List<RegisterReply>>> nextStep =
-        result -> {
-          if (result.isSuccess()) {
-            rebuildPage(RegisterKey.getDefaultInstance());
-          } else if (result.hasErrorCode(ErrorCode.DATA_DAMAGED) && shard.table().acceptsLoss()) {
-            rebuildFromSurvivors();
-          } else {
-            callback.accept(Result.ofFailure(result.getFailure()));
-          }
-        };
-    if (peers.shardIds().isEmpty()) {
-      nextStep.accept(
-          Result.ofFailure(
-              ErrorCode.DATA_DAMAGED,
-              "a cluster with fewer than three shards stores each register once, so their values"
-                  + " are unknown until an operator accepts the loss"));
+    recordLocally(/* hasLossFloor= */ false);
+  }
+
+  /** The shard's refusals then name its generation, and its restored promises reach the floor. */
+  private void recordLocally(boolean hasLossFloor) {
+    shard
+        .log()
+        .accept(
+            createGenerationRecord(shard.shardId()).build(),
+            Result.forwardFailure(callback, _ -> recordOnPeers(hasLossFloor)));
+  }
+
+  private RegisterOperation.Builder createGenerationRecord(int receiverId) {
+    return RegisterOperation.newBuilder()
+        .setShardId(receiverId)
+        .setInterval(peers.interval())
+        .setRecordGeneration(
+            AcceptorGeneration.newBuilder()
+                .setShardId(shard.shardId())
+                .setFoundingTerm(shard.foundingTerm())
+                .setFloor(floor));
+  }
+
+  /** Each peer must answer, because a silent one may still have its data. */
+  private void recordOnPeers(boolean hasLossFloor) {
+    FanOut.<Integer, RegisterReply>collectResults(
+        peers.shardIds(),
+        (peerId, done) -> proposer.callAcceptor(createGenerationRecord(peerId), done),
+        Result.forwardFailure(callback, replies -> selectSurvivors(replies, hasLossFloor)));
+  }
+
+  private void selectSurvivors(List<RegisterReply> replies, boolean hasLossFloor) {
+    replies.forEach(this::mergeGenerations);
+    if (replies.stream().anyMatch(reply -> QuorumCall.isOutdated(reply, generations))) {
+      callback.accept(
+          Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "a peer's earlier generation replied"));
+      return;
+    }
+    List<Integer> survivorIds =
+        replies.stream()
+            .filter(reply -> reply.getStatus() == RegisterReply.Status.GRANTED)
+            .map(RegisterReply::getShardId)
+            .toList();
+    if (survivorIds.size() < 2 && !hasLossFloor) {
+      floor = lossFloor.get();
+      recordLocally(/* hasLossFloor= */ true);
+    } else if (survivorIds.isEmpty()) {
+      finishRebuild();
     } else {
-      recordGeneration(peers, nextStep);
+      peers = peers.requireAll(survivorIds).withKnownGenerations(generations);
+      rebuildPage(RegisterKey.getDefaultInstance());
     }
   }
 
-  private void recordGeneration(Acceptors targets, Consumer<Result<List<RegisterReply>>> nextStep) {
-    proposer.callQuorum(
-        targets,
-        RegisterOperation.newBuilder()
-            .setRecordGeneration(
-                AcceptorGeneration.newBuilder()
-                    .setShardId(shard.shardId())
-                    .setFoundingTerm(shard.foundingTerm())
-                    .setFloor(floor)),
-        nextStep);
-  }
-
-  private void rebuildFromSurvivors() {
-    floor = lossFloor.get();
-    FanOut.<Integer, List<RegisterReply>>collectResults(
-        peers.shardIds(),
-        (peerId, done) ->
-            recordGeneration(
-                peers.requireAll(List.of(peerId)),
-                result ->
-                    done.accept(
-                        result.hasErrorCode(ErrorCode.DATA_DAMAGED)
-                            ? Result.ofValue(List.of())
-                            : result)),
-        Result.forwardFailure(
-            callback,
-            replies -> {
-              peers =
-                  peers.requireAll(
-                      replies.stream()
-                          .flatMap(List::stream)
-                          .map(RegisterReply::getShardId)
-                          .toList());
-              if (peers.shardIds().isEmpty()) {
-                finishRebuild();
-              } else {
-                rebuildPage(RegisterKey.getDefaultInstance());
-              }
-            }));
+  private void mergeGenerations(RegisterReply reply) {
+    reply.getGenerationsMap().forEach((id, term) -> generations.merge(id, term, Math::max));
   }
 
   private void rebuildPage(RegisterKey firstKey) {
@@ -131,9 +126,7 @@ final class IntervalRebuilder {
               // A key that was purged before this page has left its promise only in the floor.
               for (RegisterReply reply : page.replies()) {
                 floor = Registers.selectHigherBallot(floor, reply.getPromise());
-                reply
-                    .getGenerationsMap()
-                    .forEach((id, term) -> generations.merge(id, term, Math::max));
+                mergeGenerations(reply);
               }
               FanOut.<RegisterKey, Empty>collectResults(
                   page.keys().stream()
@@ -150,10 +143,33 @@ final class IntervalRebuilder {
     Retries.<RegisterValue>runAttempts(
         proposer.environment(),
         KEY_TIMEOUT_NANOS,
-        attemptDone -> chooseValue(key, attemptDone),
+        attemptDone -> {
+          if (peers.shardIds().size() == 1) {
+            copyValue(key, attemptDone);
+          } else {
+            chooseValue(key, attemptDone);
+          }
+        },
         Result.forwardFailure(
             done,
-            value -> applyLocally(Proposer.createOperation(key, true).setRestore(value), done)));
+            value -> {
+              if (value.hasVersion()) {
+                applyLocally(Proposer.createOperation(key, true).setRestore(value), done);
+              } else {
+                done.accept(Result.DONE);
+              }
+            }));
+  }
+
+  /**
+   * Rule 14. One acceptor is no quorum, so it gets only a promise, which excludes the lost ballots.
+   * A new vote from a deposed leader could supersede a value that the other two have chosen since.
+   */
+  private void copyValue(RegisterKey key, Consumer<Result<RegisterValue>> done) {
+    proposer.callQuorum(
+        peers,
+        Proposer.createOperation(key, true).setPrepare(proposer.ballots().generateBallot()),
+        result -> done.accept(result.map(replies -> replies.getFirst().getAccepted())));
   }
 
   /** A copy of a peer's vote could complete a quorum for a value that was never chosen. */

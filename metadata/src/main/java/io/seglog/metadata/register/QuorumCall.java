@@ -114,7 +114,7 @@ final class QuorumCall {
         .toList();
   }
 
-  /** Only a grant can be outdated: a rebuilding acceptor does not yet name its generation. */
+  /** A refusal of any generation counts, because it can only fail the call. */
   private List<RegisterReply> listCurrentReplies(Status status) {
     return listReplies().stream()
         .filter(reply -> reply.getStatus() == status)
@@ -123,10 +123,14 @@ final class QuorumCall {
   }
 
   /** Rule 12. */
+  static boolean isOutdated(RegisterReply reply, Map<Integer, Long> knownGenerations) {
+    return knownGenerations.getOrDefault(reply.getShardId(), 0L)
+        > reply.getGenerationsOrDefault(reply.getShardId(), 0);
+  }
+
   private boolean isOutdated(RegisterReply reply) {
-    long foundingTerm = reply.getGenerationsOrDefault(reply.getShardId(), 0);
-    return listReplies().stream()
-        .anyMatch(other -> other.getGenerationsOrDefault(reply.getShardId(), 0) > foundingTerm);
+    return isOutdated(reply, acceptors.knownGenerations())
+        || listReplies().stream().anyMatch(other -> isOutdated(reply, other.getGenerationsMap()));
   }
 
   private Failure describeFailure() {
@@ -136,13 +140,6 @@ final class QuorumCall {
             .map(entry ->
                 "shard %d: %s".formatted(entry.getKey(), entry.getValue().map(this::describeReply)))
             .collect(Collectors.joining("; ", " (", ")"));
-    if (listCurrentReplies(Status.REBUILDING).size() > toleratedCount) {
-      return Failures.create(
-          ErrorCode.DATA_DAMAGED,
-          "too many shards that store the register were recovered with data loss, so its value is"
-              + " unknown until an operator accepts the loss"
-              + replies);
-    }
     if (listCurrentReplies(Status.FULL).size() > toleratedCount) {
       return Failures.create(
           ErrorCode.STORAGE_QUOTA_EXCEEDED,

@@ -7,11 +7,7 @@ import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.operation.Registers;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RegisterKey;
-import io.seglog.protocol.message.RegisterOperation;
-import io.seglog.protocol.message.RegisterReply;
 import io.seglog.protocol.message.ScanRegisters;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
@@ -30,12 +26,12 @@ import java.util.function.Supplier;
  * <ul>
  *   <li>{@code TIMEOUT}: no quorum was reached in time;
  *   <li>{@code STORAGE_QUOTA_EXCEEDED}: the acceptors are full;
- *   <li>{@code DATA_DAMAGED}: a quorum of acceptors has lost its data; see {@link #acceptLoss};
  *   <li>{@code INVALID_REQUEST}: the key or the value exceeds its limit;
  *   <li>{@code OVERLOADED} or {@code SHARD_UNAVAILABLE}: the operation was not started.
  * </ul>
  *
- * <p>A failed update whose function was called can still take effect.
+ * <p>A failed update whose function was called can still take effect. The recovery of two acceptors
+ * with data loss may revert or remove a value (rule 14).
  */
 public final class RegisterClient {
   private static final int MAX_PENDING_COUNT = 16_384;
@@ -135,24 +131,6 @@ public final class RegisterClient {
                                 page.keys(),
                                 page.nextKey(),
                                 acceptorMap.getLastHash(acceptors.interval()))))));
-  }
-
-  /**
-   * Applies an operator's decision (rule 14): the recovered shard is rebuilt from the acceptors
-   * that kept their data, so registers may revert to an earlier value or vanish.
-   */
-  public void acceptLoss(int shardId, int generationNumber, Consumer<Result<Empty>> callback) {
-    proposer.callAcceptor(
-        RegisterOperation.newBuilder().setShardId(shardId).setAcceptLoss(generationNumber),
-        result ->
-            callback.accept(
-                result.flatMap(reply ->
-                    reply.getStatus() == RegisterReply.Status.GRANTED
-                        ? Result.DONE
-                        : Result.ofFailure(
-                            ErrorCode.STALE_EPOCH,
-                            "generationNumber=%d is not the current one of shardId=%d"
-                                .formatted(generationNumber, shardId)))));
   }
 
   Proposer getProposer() {

@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 public final class RegisterMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(RegisterMaintenance.class);
 
-  /** Only an operator, or a peer whose own rebuild was about to finish, ends a loss. */
-  private static final int MAX_LOSS_RETRY_TICK_COUNT = 64;
-
   /** Twelve days of a ballot counter, which exceeds the error of any plausible clock. */
   private static final long LOST_BALLOT_MARGIN = 1L << 40;
 
@@ -41,18 +38,14 @@ public final class RegisterMaintenance {
   private final class Rebuild {
     final Acceptors acceptors;
     boolean isRunning;
-    int lossRetryTickCount = 1;
-    int remainingTickCount;
-    ErrorCode loggedCode = ErrorCode.ERROR_CODE_UNSPECIFIED;
+    boolean hasLoggedWarning;
 
     Rebuild(Acceptors acceptors) {
       this.acceptors = acceptors;
     }
 
     void runTick() {
-      if (!isRunning
-          && shard.table().isRebuilding(acceptors.interval())
-          && (--remainingTickCount <= 0 || shard.table().acceptsLoss())) {
+      if (!isRunning && shard.table().isRebuilding(acceptors.interval())) {
         isRunning = true;
         new IntervalRebuilder(
                 client.getProposer(),
@@ -66,13 +59,9 @@ public final class RegisterMaintenance {
 
     void handleResult(Result<Empty> result) {
       isRunning = false;
-      remainingTickCount = 0;
-      if (result.hasErrorCode(ErrorCode.DATA_DAMAGED)) {
-        remainingTickCount = lossRetryTickCount;
-        lossRetryTickCount = Math.min(2 * lossRetryTickCount, MAX_LOSS_RETRY_TICK_COUNT);
-      }
-      if (result.isFailure() && result.getFailure().getCode() != loggedCode) {
-        loggedCode = result.getFailure().getCode();
+      // The cluster's status already reports the other cause, an unavailable shard.
+      if (result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED) && !hasLoggedWarning) {
+        hasLoggedWarning = true;
         LOG.warn(
             "Shard {} cannot rebuild the registers of interval {} yet: {}",
             shard.shardId(),

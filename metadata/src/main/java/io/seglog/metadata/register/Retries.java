@@ -49,8 +49,7 @@ final class Retries<T> {
   }
 
   static boolean isRetryable(Failure failure) {
-    return failure.getCode() == QuorumCall.PREEMPTED
-        || (Failures.isRetryable(failure) && failure.getCode() != ErrorCode.DATA_DAMAGED);
+    return failure.getCode() == QuorumCall.PREEMPTED || Failures.isRetryable(failure);
   }
 
   static void scheduleRetry(Environment environment, int retryCount, Runnable task) {

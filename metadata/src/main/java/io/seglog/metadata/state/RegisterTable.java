@@ -7,6 +7,7 @@ import static io.seglog.metadata.operation.Registers.VERSION_ORDER;
 import io.seglog.metadata.operation.Registers;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AcceptorGeneration;
 import io.seglog.protocol.message.Ballot;
 import io.seglog.protocol.message.FinishRebuild;
 import io.seglog.protocol.message.OperationResult;
@@ -46,7 +47,6 @@ public final class RegisterTable {
   private final Map<Integer, Long> generations;
   private final Set<Integer> rebuiltIntervals;
   private Ballot floor;
-  private boolean acceptsLoss;
   private long sizeBytes;
 
   public RegisterTable(int shardId, RegisterTableRecord record) {
@@ -55,7 +55,6 @@ public final class RegisterTable {
     generations = new TreeMap<>(record.getGenerationsMap());
     rebuiltIntervals = new TreeSet<>(record.getRebuiltIntervalsList());
     floor = record.getFloor();
-    acceptsLoss = record.getAcceptsLoss();
   }
 
   /** Returns the empty table of a recovered shard, which serves no interval yet (rule 11). */
@@ -76,10 +75,6 @@ public final class RegisterTable {
     return generationNumber > 0 && !rebuiltIntervals.contains(interval);
   }
 
-  public boolean acceptsLoss() {
-    return acceptsLoss;
-  }
-
   public @Nullable RegisterEntry findEntry(int interval, RegisterKey key) {
     NavigableMap<RegisterKey, RegisterEntry> entries = entriesByInterval.get(interval);
     return entries == null ? null : entries.get(key);
@@ -98,7 +93,8 @@ public final class RegisterTable {
           case RESTORE -> restoreEntry(operation, limits);
           case FINISH_REBUILD ->
               finishRebuild(operation.getInterval(), operation.getFinishRebuild());
-          case ACCEPT_LOSS -> acceptLoss(operation.getAcceptLoss());
+          case RECORD_GENERATION ->
+              recordGeneration(operation.getInterval(), operation.getRecordGeneration());
           default ->
               isRebuilding(operation.getInterval())
                   ? Status.REBUILDING
@@ -129,8 +125,7 @@ public final class RegisterTable {
             .setEntryCount(entriesByInterval.values().stream().mapToInt(Map::size).sum())
             .putAllGenerations(generations)
             .setGenerationNumber(generationNumber)
-            .addAllRebuiltIntervals(rebuiltIntervals)
-            .setAcceptsLoss(acceptsLoss);
+            .addAllRebuiltIntervals(rebuiltIntervals);
     if (floor.getCounter() > 0) {
       record.setFloor(floor);
     }
@@ -166,7 +161,8 @@ public final class RegisterTable {
       case ACCEPT ->
           isPreempted(operation.getAccept().getVersion().getBallot(), entry)
               ? Status.PREEMPTED
-              : storeValue(operation, entry, operation.getAccept(), limits);
+              : storeValue(
+                  operation, entry, operation.getAccept(), Ballot.getDefaultInstance(), limits);
       case PURGE -> {
         if (entry != null && entry.getAccepted().getVersion().equals(operation.getPurge())) {
           floor = Registers.selectHigherBallot(floor, entry.getPromise());
@@ -177,15 +173,7 @@ public final class RegisterTable {
       }
       case READ -> Status.GRANTED;
       case SCAN -> scanKeys(operation, reply);
-      case RECORD_GENERATION -> {
-        floor = Registers.selectHigherBallot(floor, operation.getRecordGeneration().getFloor());
-        generations.merge(
-            operation.getRecordGeneration().getShardId(),
-            operation.getRecordGeneration().getFoundingTerm(),
-            Math::max);
-        yield Status.GRANTED;
-      }
-      case RESTORE, FINISH_REBUILD, ACCEPT_LOSS, KIND_NOT_SET ->
+      case RESTORE, FINISH_REBUILD, RECORD_GENERATION, KIND_NOT_SET ->
           throw new MalformedDataException("register operation kind=" + operation.getKindCase());
     };
   }
@@ -202,13 +190,13 @@ public final class RegisterTable {
       RegisterOperation operation,
       @Nullable RegisterEntry entry,
       RegisterValue value,
+      Ballot minPromise,
       RegisterLimits limits) {
+    Ballot promise = Registers.selectHigherBallot(value.getVersion().getBallot(), minPromise);
     boolean isSuperseded =
         entry != null
             && VERSION_ORDER.compare(value.getVersion(), entry.getAccepted().getVersion()) <= 0;
-    return isSuperseded
-        ? Status.GRANTED
-        : storeEntry(operation, entry, value.getVersion().getBallot(), value, limits);
+    return isSuperseded ? Status.GRANTED : storeEntry(operation, entry, promise, value, limits);
   }
 
   /** Keeps the accepted value of {@code oldEntry} if {@code value} is null. */
@@ -265,7 +253,7 @@ public final class RegisterTable {
   private Status restoreEntry(RegisterOperation operation, RegisterLimits limits) {
     RegisterEntry entry = findEntry(operation.getInterval(), operation.getKey());
     return isRebuilding(operation.getInterval())
-        ? storeValue(operation, entry, operation.getRestore(), limits)
+        ? storeValue(operation, entry, operation.getRestore(), floor, limits)
         : Status.GRANTED;
   }
 
@@ -276,12 +264,11 @@ public final class RegisterTable {
     return Status.GRANTED;
   }
 
-  private Status acceptLoss(int expectedGenerationNumber) {
-    if (expectedGenerationNumber != generationNumber) {
-      return Status.PREEMPTED;
-    }
-    acceptsLoss = true;
-    return Status.GRANTED;
+  /** A rebuilding acceptor records it too, because it may finish its rebuild before the sender. */
+  private Status recordGeneration(int interval, AcceptorGeneration generation) {
+    floor = Registers.selectHigherBallot(floor, generation.getFloor());
+    generations.merge(generation.getShardId(), generation.getFoundingTerm(), Math::max);
+    return isRebuilding(interval) ? Status.REBUILDING : Status.GRANTED;
   }
 
   private NavigableMap<RegisterKey, RegisterEntry> getEntries(int interval) {

@@ -3,6 +3,7 @@ package io.seglog.metadata.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.AcceptorGeneration;
 import io.seglog.protocol.message.Ballot;
 import io.seglog.protocol.message.FinishRebuild;
 import io.seglog.protocol.message.Operation;
@@ -48,6 +49,9 @@ class RegisterTableTest {
     "accept 2 1 5; recover 1; finish 7; prepare 7, PREEMPTED, -1",
     "recover 1; restore 4 1 6; finish 0; prepare 3, PREEMPTED, 6",
     "recover 1; finish 0; restore 4 1 6, GRANTED, -1",
+    "recover 1; record 7; restore 4 1 6; finish 0; accept 4 2 5, PREEMPTED, 6",
+    "recover 1; record 7, REBUILDING, -1",
+    "recover 1; record 7; finish 0; prepare 7, PREEMPTED, -1",
     "recover 1; finish 0; recover 2; prepare 3, REBUILDING, -1"
   })
   void appliesRulesAcrossSnapshots(String steps, Status expectedStatus, int expectedBytes) {
@@ -88,6 +92,8 @@ class RegisterTableTest {
       case "delete" -> operation.setAccept(value.clearData());
       case "purge" -> operation.setPurge(version);
       case "restore" -> operation.setRestore(value);
+      case "record" ->
+          operation.setRecordGeneration(AcceptorGeneration.newBuilder().setFloor(ballot));
       case "finish" -> operation.setFinishRebuild(FinishRebuild.newBuilder().setFloor(ballot));
       default -> {
         shard.state.startGeneration(ShardGeneration.newBuilder().setNumber(number).build(), 1);

@@ -10,7 +10,6 @@ import com.google.protobuf.ByteString;
 import io.seglog.metadata.operation.Registers;
 import io.seglog.metadata.register.RegisterScan;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RegisterKey;
 import io.seglog.protocol.message.RegisterOperation;
@@ -141,47 +140,91 @@ class RegisterClientTest {
   }
 
   @Test
-  void refusesOnlySharedIntervalAfterTwoLossesUntilOperatorAccepts() {
+  void resumesRebuildUnderNewLeaderOnceFullShardHasMemory() {
+    List<RegisterKey> keys =
+        IntStream.range(0, 300).mapToObj(hash -> createKey(hash, "key")).toList();
+    keys.forEach(key -> writeValue(key, 100));
+    acceptors.limits = SimulatedAcceptors.createLimits(0, 50_000);
+    acceptors.recoverShard(0);
+    runSeconds(5);
+    assertThat(acceptors.isRebuilding(0)).isTrue();
+    assertThat(writeValue(keys.getFirst(), 99).getValue()).isTrue();
+    deleteValue(keys.get(1));
+
+    acceptors.limits = SimulatedAcceptors.createLimits(0, 200_000);
+    acceptors.startLeader(0);
+    runSeconds(5);
+    acceptors.stoppedShardIds.add(1);
+    assertThat(readSize(keys.getFirst())).contains(99);
+    assertThat(readSize(keys.get(1))).isEmpty();
+    assertThat(keys.subList(2, 300)).allMatch(key -> readSize(key).equals(Optional.of(100)));
+  }
+
+  @Test
+  void rebuildsFromSurvivorAfterTwoLosses() {
     RegisterKey unsharedKey = createKey(acceptors.shards.get(1).getFirstHash(), "unshared");
     List.of(KEY, unsharedKey).forEach(key -> writeValue(key, 1));
     acceptors.stoppedShardIds.add(1);
     List.of(KEY, OTHER_KEY).forEach(key -> writeValue(key, 2));
-    acceptors.stoppedShardIds.clear();
     acceptors.recoverShard(0);
     acceptors.recoverShard(2);
     runSeconds(300);
+    assertThat(readValue(KEY).hasErrorCode(ErrorCode.TIMEOUT)).as("without the survivor").isTrue();
 
-    assertThat(
-            countRoundTrips(() ->
-                assertThat(readValue(KEY).toString())
-                    .startsWith("DATA_DAMAGED")
-                    .contains("operator")))
-        .isEqualTo(1);
+    acceptors.stoppedShardIds.clear();
+    runSeconds(10);
     assertThat(readSize(unsharedKey)).contains(1);
-
-    assertThat(acceptLoss(0, 2).hasErrorCode(ErrorCode.STALE_EPOCH)).isTrue();
-    assertThat(acceptLoss(0, 1).isSuccess()).isTrue();
-    runSeconds(70);
     assertThat(IntStream.range(0, 6)).noneMatch(acceptors::isRebuilding);
     assertThat(readSize(KEY)).contains(1);
     // The cached ballot must not let the update build on the lost value.
     assertThat(writeValue(OTHER_KEY, 3).getValue()).as("had a value").isFalse();
   }
 
+  /** A deposed leader's late vote on one acceptor could supersede what the other two chose. */
+  @Test
+  void addsNoVoteToSingleSurvivor() {
+    writeValue(KEY, 1);
+    acceptors.recoverShard(0);
+    acceptors.recoverShard(2);
+    acceptors.sentOperations.clear();
+    runSeconds(5);
+
+    assertThat(acceptors.sentOperations).noneMatch(RegisterOperation::hasAccept);
+    acceptors.stoppedShardIds.add(1);
+    assertThat(readSize(KEY)).contains(1);
+  }
+
+  /** Shard 1 is recovered twice, and an outdated route reaches its unfinished generation. */
+  @Test
+  void doesNotTakeRefusalOfEarlierGenerationForSecondLoss() {
+    acceptors.stoppedShardIds.add(1);
+    acceptors.recoverShard(1);
+    acceptors.recoverShard(1);
+    runSeconds(2);
+    acceptors.stoppedShardIds.clear();
+    runSeconds(5);
+    acceptors.stoppedShardIds.add(2);
+    writeValue(KEY, 1);
+    acceptors.stoppedShardIds.clear();
+    acceptors.outdatedShardIds.add(1);
+    acceptors.recoverShard(0);
+    runSeconds(5);
+    acceptors.outdatedShardIds.clear();
+    runSeconds(5);
+
+    acceptors.stoppedShardIds.add(1);
+    assertThat(readSize(KEY)).contains(1);
+  }
+
   @ParameterizedTest(name = "shardCount={0}")
   @ValueSource(ints = {1, 2, 3})
-  void startsEmptyOnceOperatorAcceptsLossOfAllAcceptors(int shardCount) {
+  void startsEmptyAfterLossOfAllAcceptors(int shardCount) {
     acceptors = new SimulatedAcceptors(1, shardCount);
     caller = acceptors.addCaller();
     writeValue(KEY, 1);
     writeValue(OTHER_KEY, 1);
     assertThat(readSize(KEY)).contains(1);
     IntStream.range(0, shardCount).forEach(acceptors::recoverShard);
-    runSeconds(10);
-    assertThat(writeValue(KEY, 2).hasErrorCode(ErrorCode.DATA_DAMAGED)).isTrue();
-
-    IntStream.range(0, shardCount).forEach(shardId -> acceptLoss(shardId, 1));
-    runSeconds(10);
     assertThat(writeValue(OTHER_KEY, 2).getValue()).as("had a value").isFalse();
   }
 
@@ -214,10 +257,6 @@ class RegisterClientTest {
     var keys = new ArrayList<>(page.keys());
     page.next().map(this::scanKeys).ifPresent(keys::addAll);
     return keys;
-  }
-
-  private Result<Empty> acceptLoss(int shardId, int generationNumber) {
-    return awaitResult(callback -> caller.client().acceptLoss(shardId, generationNumber, callback));
   }
 
   private <T> Result<T> awaitResult(Consumer<Consumer<Result<T>>> operation) {

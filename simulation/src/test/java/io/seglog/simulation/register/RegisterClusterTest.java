@@ -52,6 +52,7 @@ class RegisterClusterTest {
     new FaultInjector(fixture.cluster).runWithFaults(types, Duration.ofSeconds(25));
     fixture.awaitHealth();
     new FaultInjector(fixture.cluster).runWithStaleMajority();
+    fixture.awaitHealth();
 
     verifyHistory(fixture, workload);
   }
@@ -96,6 +97,22 @@ class RegisterClusterTest {
     assertThat(writeValue(fixture, idleKey, Optional.empty()).getValue())
         .as("had a value")
         .isTrue();
+    fixture.awaitHealth();
+    verifyHistory(fixture, workload);
+  }
+
+  @Test
+  void servesRegistersAfterRecoveryOfAllAcceptors() {
+    var fixture = new RegisterCluster(1, 3, 3, Settings.DEFAULTS);
+    fixture.cluster.addBroker();
+    fixture.awaitHealth();
+    fixture.cluster.getBrokers().subList(1, 3).forEach(broker -> broker.getMachine().killProcess());
+    fixture.runSeconds(5);
+    IntStream.range(0, 3).forEach(fixture::recoverShard);
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    RegisterWorkload workload = startWorkload(fixture);
+    fixture.runSeconds(15);
+
     verifyHistory(fixture, workload);
   }
 
@@ -158,7 +175,6 @@ class RegisterClusterTest {
   }
 
   private static void verifyHistory(RegisterCluster fixture, RegisterWorkload workload) {
-    fixture.awaitHealth();
     workload.stopCallers();
     fixture.runSeconds(21);
     assertThat(workload.listFailureCodes()).isSubsetOf(ErrorCode.TIMEOUT);

@@ -18,6 +18,14 @@ public final class RegisterSchedule implements LongFunction<Optional<String>> {
 
   @Override
   public Optional<String> apply(long seed) {
+    return runSchedule(seed, /* lostShardCount= */ 0);
+  }
+
+  /**
+   * Recovers {@code lostShardCount} neighbors as the callers start, so their rebuilds run under
+   * load although no value is lost. Of two, one stays reachable in its previous generation.
+   */
+  static Optional<String> runSchedule(long seed, int lostShardCount) {
     int shardCount = seed % 4 == 0 ? 6 : 3;
     var acceptors = new SimulatedAcceptors(seed, shardCount);
     Sampler sampler = acceptors.sampler;
@@ -30,6 +38,8 @@ public final class RegisterSchedule implements LongFunction<Optional<String>> {
                 .mapToObj(_ -> sampler.drawInteger(0, 3) << 29)
                 .toList());
     acceptors.simulator.runFor(Duration.ofSeconds(1));
+    IntStream.range(0, lostShardCount).forEach(acceptors::recoverShard);
+    IntStream.range(1, lostShardCount).forEach(acceptors::stopPreviousGeneration);
     double maxPauseMillis = sampler.drawElement(List.of(2, 30, 100));
     for (int index = sampler.drawInteger(2, 4); index > 0; index--) {
       Caller caller = acceptors.addCaller();

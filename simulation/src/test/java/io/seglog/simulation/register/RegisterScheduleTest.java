@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RegisterScheduleTest {
   private static final Path REPOSITORY_ROOT = Path.of(System.getProperty("seglog.home"));
@@ -73,13 +74,22 @@ class RegisterScheduleTest {
         createMutation(
             "a quorum ignores generations",
             "register/QuorumCall",
-            "other.getGenerationsOrDefault(reply.getShardId(), 0) > foundingTerm",
-            "false"));
+            "knownGenerations.getOrDefault(reply.getShardId(), 0L)",
+            "0L"));
   }
 
   @Test
   void staysLinearizableUnderMessageFaultsAndRecoveries() {
     assertThat(findViolation(new RegisterSchedule(), generateSeeds(100))).isEmpty();
+  }
+
+  @ParameterizedTest(name = "lostShardCount={0}")
+  @ValueSource(ints = {2, 3})
+  void staysLinearizableWhileSeveralAcceptorsRebuild(int lostShardCount) {
+    assertThat(
+            findViolation(
+                seed -> RegisterSchedule.runSchedule(seed, lostShardCount), generateSeeds(50)))
+        .isEmpty();
   }
 
   @Test

@@ -34,6 +34,7 @@ final class SimulatedAcceptors {
   final List<ShardInfo> shards = new ArrayList<>();
   final List<RegisterTable> tables = new ArrayList<>();
   final Set<Integer> stoppedShardIds = new HashSet<>();
+  final Set<Integer> outdatedShardIds = new HashSet<>();
   final List<RegisterOperation> sentOperations = new ArrayList<>();
   RegisterLimits limits = createLimits(Long.MAX_VALUE, Long.MAX_VALUE);
 
@@ -103,7 +104,13 @@ final class SimulatedAcceptors {
     return tables.stream().mapToLong(RegisterTable::getSizeBytes).sum();
   }
 
-  private void startLeader(int shardId) {
+  /** Makes the shard's previous generation unreachable. */
+  void stopPreviousGeneration(int shardId) {
+    previousTables.set(shardId, tables.get(shardId));
+  }
+
+  /** The previous leader of the same generation keeps running. */
+  void startLeader(int shardId) {
     RegisterTable table = tables.get(shardId);
     Caller caller = addCaller();
     var maintenance =
@@ -166,8 +173,9 @@ final class SimulatedAcceptors {
       simulator.schedule(
           drawDelay(),
           () -> {
+            boolean isOutdated = drawFault() || outdatedShardIds.contains(operation.getShardId());
             RegisterReply reply =
-                (drawFault() ? previousTables : tables)
+                (isOutdated ? previousTables : tables)
                     .get(operation.getShardId())
                     .executeOperation(operation, limits);
             simulator.schedule(
