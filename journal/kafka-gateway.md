@@ -65,7 +65,7 @@ A delayed commit must not overwrite a later one, which the coordinator decides b
 | Send the connection's age | Rejected on paper: a message that is delayed between the brokers would look newer. |
 | Convert the start with one clock reading of the coordinator | Chosen. The error is always toward the past. |
 | Trust a connection's first commit at a new coordinator, as for direct clients | Failed: `refusesCommitOfEarlierConnection` stored 5 over 10. A direct client's old connection ends at the old coordinator, but a gateway follows the move. |
-| Trust it up to 500 ms after the connection's last response | Chosen, with an exact order among the connections of one gateway. A client that changes its gateway faster than that, just before its coordinator moves, is not covered. |
+| Trust it up to 500 ms after the connection's last response | Chosen at first, and replaced in the [independent check](#independent-check). It missed a client that changes its gateway faster than that. |
 
 ## Leaving a gateway
 
@@ -145,3 +145,41 @@ Replaced tests:
 | `ClientLibraryTest` | `ClientProfileTest` |
 
 The simulated client used to send "unnamed", "kafkajs" and "aiokafka" as software names. It now sends none for them.
+
+## Independent check
+
+A model that wrote none of the gateway ran this check.
+
+### A delayed commit overwrote a later one
+
+`refusesCommitOfEarlierConnection` failed without its 1 s wait. The hole was also wider than 500 ms: a response to a delayed heartbeat made an abandoned connection trusted again, after a drain and after a crash.
+
+| Option | Assessment |
+|---|---|
+| Drop only the 500 ms | Rejected on paper: the heartbeat case stays, and pipelined commits fail in each move. |
+| Pass the order to the successor in `LOAD_GROUP` | My first plan. The successor loads the group from the shard for any request, so the message can come too late, and a crash sends none. |
+| Store the connection of the last commit with the member | Chosen. It costs one write of the group for each connection that commits. It replaced the timeout, the gateway's own order and the retriable first refusal. |
+
+A converted start is too early by the delay of the clock reading, so it could not fence an older connection to another gateway either. The time of a connection's first admitted commit now does.
+
+Not covered: a member that has only committed directly, and whose first commit through a gateway is delayed beyond such a commit and a move. That needs one client on both routes, which only the race of sarama 1.30 to 1.45 allows.
+
+### kafka-python 2.3's admin client
+
+`list_topics` and `delete_records` raised `ValueError: 31 is not a valid ACLOperation`; the first did so on 0.3 too. The client asks for authorized operations, which Seglog omits. Reporting an empty set would be a wrong answer,
+and the real set differs by principal while a listing is encoded once. Its 2.x releases are therefore offered the versions before that field.
+
+### What held
+
+One run each, on a loaded host.
+
+| Run | Result |
+|---|---|
+| KafkaJS: offsets, deleted records, group descriptions, resets and deletions; six groups, four with a `rackId` | Each read exactly the records above the trim, and after a recreation the 900 new ones. |
+| kafka-python 2.3 and aiokafka 0.10: a trimmed topic, commits, admin calls | Correct after the fix above |
+| A compacted topic, three KafkaJS groups | 1,022 of 3,600 records, in order, with the last value of each key |
+| 60 KafkaJS groups on one gateway of 96 MiB, each 46 MiB behind | All complete and in order in 16 s |
+| Eight KafkaJS groups, one of four brokers paused for 8 s | No record missing or repeated, and no rejoin |
+| The same with a kill | No record missing. Three groups paused for 18 to 22 s, and repeated 16 to 32 records. On 0.3, five groups stopped, and had not resumed after 32 s. |
+
+Authorization by name, by id and from a route hint was only read in the code. Cut links ran only in the simulator.

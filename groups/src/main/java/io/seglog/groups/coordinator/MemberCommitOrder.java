@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.GatewayConnection;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,26 +23,32 @@ final class MemberCommitOrder {
   @Nullable GatewayConnection commitConnection;
 
   /** Records a commit, or returns false if the member may have committed after it was sent. */
-  boolean admitCommit(CommitSendTime sendTime) {
-    if (!isAfterStoredCommits(sendTime) || !recordSendTime(sendTime)) {
-      return false;
+  boolean admitCommit(CommitSendTime sendTime, long nowNanos) {
+    GatewayConnection connection = sendTime.getGatewayConnection();
+    boolean isForwarded = sendTime.hasGatewayConnection();
+    if (isForwarded
+        && commitConnection != null
+        && connection.getGatewayIncarnation() == commitConnection.getGatewayIncarnation()) {
+      if (connection.getStartNanos() - commitConnection.getStartNanos() < 0) {
+        return false;
+      }
+    } else {
+      boolean isFirstCommit = isForwarded && commitConnection == null;
+      if (!(isFirstCommit || isAfterTakeover(sendTime)) || !recordSendTime(sendTime)) {
+        return false;
+      }
     }
-    if (sendTime.hasGatewayConnection() || commitConnection != null) {
-      commitConnection = sendTime.getGatewayConnection();
+    if (isForwarded && !Objects.equals(connection, commitConnection)) {
+      // A converted send time is too early by any delay, so it would not fence an older connection.
+      latestSendTimeNanos = nowNanos;
+    }
+    if (isForwarded || commitConnection != null) {
+      commitConnection = connection;
     }
     return true;
   }
 
-  private boolean isAfterStoredCommits(CommitSendTime sendTime) {
-    if (sendTime.hasGatewayConnection()) {
-      GatewayConnection connection = sendTime.getGatewayConnection();
-      if (commitConnection == null) {
-        return true;
-      }
-      if (connection.getGatewayIncarnation() == commitConnection.getGatewayIncarnation()) {
-        return connection.getStartNanos() - commitConnection.getStartNanos() >= 0;
-      }
-    }
+  private boolean isAfterTakeover(CommitSendTime sendTime) {
     long firstUseNanos =
         sendTime.hasFirstCommitNanos() ? sendTime.getFirstCommitNanos() : sendTime.getNanos();
     return takeoverNanos == null || firstUseNanos - takeoverNanos >= 0;

@@ -112,7 +112,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             .getMembers()
             .getMember(request.getMember().getMemberId())
             .commitOrder
-            .admitCommit(request.getSendTime())) {
+            .admitCommit(request.getSendTime(), context.getNanoTime())) {
       return Result.DONE;
     }
     context.refusedCommitCount().increment();
