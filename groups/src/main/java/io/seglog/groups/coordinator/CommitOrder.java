@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,7 @@ final class CommitOrder {
   private static final int WRITE_SIZE_BYTES = 96;
 
   private final Map<Integer, Write> writesByRange = new HashMap<>();
+  private final Map<Integer, Write> deletionsByRange = new HashMap<>();
   private final @Nullable Takeover takeover;
   private @Nullable Write deletion;
   private @Nullable Long recreationNanos;
@@ -63,13 +65,13 @@ final class CommitOrder {
   /** Records a commit, or returns false if a later change may have written one of its ranges. */
   boolean admitCommit(CommitSendTime sendTime, List<CommittedOffset> offsets, long nowNanos) {
     if (isTopicChangedAfter(sendTime)
-        || offsets.stream()
-            .map(offset -> writesByRange.get(offset.getRangeIndex()))
-            .anyMatch(write -> write != null && write.mayOvertake(sendTime))) {
+        || offsets.stream().anyMatch(offset -> isRangeChangedAfter(sendTime, offset))) {
       return false;
     }
     var write = new Write(sendTime.getNanos(), nowNanos);
-    offsets.forEach(offset -> writesByRange.put(offset.getRangeIndex(), write));
+    for (CommittedOffset offset : offsets) {
+      (offset.hasOffset() ? writesByRange : deletionsByRange).put(offset.getRangeIndex(), write);
+    }
     return true;
   }
 
@@ -77,7 +79,8 @@ final class CommitOrder {
   boolean allowsDeletion(CommitSendTime sendTime) {
     return !isTopicChangedAfter(sendTime)
         && (sendTime.getUsesShardClock()
-            || writesByRange.values().stream().noneMatch(write -> write.mayOvertake(sendTime)));
+            || Stream.concat(writesByRange.values().stream(), deletionsByRange.values().stream())
+                .noneMatch(write -> write.mayOvertake(sendTime)));
   }
 
   void recordDeletion(CommitSendTime sendTime, long nowNanos) {
@@ -93,7 +96,21 @@ final class CommitOrder {
   }
 
   long estimateSizeBytes() {
-    return BASE_SIZE_BYTES + (long) WRITE_SIZE_BYTES * writesByRange.size();
+    return BASE_SIZE_BYTES + (long) WRITE_SIZE_BYTES * (writesByRange.size() + deletionsByRange.size());
+  }
+
+  /**
+   * As for a group's deletion, only another deletion fences an offset's deletion by a client that
+   * repeats no request.
+   */
+  private boolean isRangeChangedAfter(CommitSendTime sendTime, CommittedOffset offset) {
+    return mayOvertake(deletionsByRange.get(offset.getRangeIndex()), sendTime)
+        || ((offset.hasOffset() || !sendTime.getUsesShardClock())
+            && mayOvertake(writesByRange.get(offset.getRangeIndex()), sendTime));
+  }
+
+  private static boolean mayOvertake(@Nullable Write write, CommitSendTime sendTime) {
+    return write != null && write.mayOvertake(sendTime);
   }
 
   private boolean isTopicChangedAfter(CommitSendTime sendTime) {
@@ -101,7 +118,7 @@ final class CommitOrder {
         || (recreationNanos != null
             && !sendTime.getIsOfConnection()
             && sendTime.getNanos() - recreationNanos < 0)
-        || (deletion != null && deletion.mayOvertake(sendTime))
+        || mayOvertake(deletion, sendTime)
         || (memberCommitNanos != null
             && !sendTime.getUsesShardClock()
             && sendTime.getNanos() - memberCommitNanos < 0);

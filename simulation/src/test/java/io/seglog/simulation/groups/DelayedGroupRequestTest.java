@@ -211,6 +211,31 @@ class DelayedGroupRequestTest {
   }
 
   @Test
+  void deletesOffsetOnOldConnectionOfLibraryWithoutRetries() {
+    SimulatedKafkaClient admin = cluster.connectKafkaClient("librdkafka");
+    SimulatedKafkaClient delayed = cluster.connectKafkaClient("librdkafka");
+    cluster.connectKafkaClient("librdkafka").callApi(createReset(2), 8);
+
+    deliverRequest(admin, GroupRequests.createOffsetDeletion(TOPIC), 0);
+    deliverRequest(delayed, createReset(1), 8);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {JAVA, "librdkafka"})
+  void keepsResetThatFollowsRepeatedOffsetDeletion(String library) {
+    cluster.connectKafkaClient(library).callApi(createReset(1), 8);
+    SimulatedKafkaClient delayed = cluster.connectKafkaClient(library);
+    cluster.connectKafkaClient(library).callApi(GroupRequests.createOffsetDeletion(TOPIC), 0);
+    cluster.connectKafkaClient(library).callApi(createReset(2), 8);
+
+    deliverRequest(delayed, GroupRequests.createOffsetDeletion(TOPIC), 0);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(2L);
+  }
+
+  @Test
   void keepsGroupThatAnotherCoordinatorDeletedFromDelayedReset() {
     SimulatedKafkaClient delayed = cluster.connectKafkaClient();
     SimulatedBroker first = cluster.drainCoordinator();
