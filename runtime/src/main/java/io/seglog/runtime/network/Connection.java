@@ -97,7 +97,8 @@ public interface Connection {
   /**
    * Ends the outgoing stream after the queued frames, and discards later ones. Frames are still
    * received until the peer closes, so none that it has sent is lost. The connection must be
-   * established.
+   * established. TLS sends {@code close_notify}, except after {@link #enableResetOnExit} or while
+   * received bytes are pending.
    */
   void closeOutput();
 

@@ -12,6 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MalformedDataException;
@@ -308,8 +309,21 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!closed && !draining && !outputClosed) {
       outputClosed = true;
       var socket = (DuplexChannel) requireNonNull(channel);
-      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> socket.shutdownOutput());
+      socket.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> shutdownOutput(socket));
       eventLoop.execute(this::reportWritable);
+    }
+  }
+
+  /**
+   * A peer that has already closed answers {@code close_notify} with a reset, which discards its
+   * unsent bytes. So a peer that may have a backlog gets only the end of the TCP stream.
+   */
+  private void shutdownOutput(DuplexChannel socket) {
+    SslHandler tlsHandler = socket.pipeline().get(SslHandler.class);
+    if (tlsHandler == null || resetsOnExit || readingPaused || assembler.getBufferedBytes() > 0) {
+      socket.shutdownOutput();
+    } else {
+      tlsHandler.closeOutbound().addListener(_ -> socket.shutdownOutput());
     }
   }
 
