@@ -96,7 +96,8 @@ final class CommitOrder {
   }
 
   long estimateSizeBytes() {
-    return BASE_SIZE_BYTES + (long) WRITE_SIZE_BYTES * (writesByRange.size() + deletionsByRange.size());
+    return BASE_SIZE_BYTES
+        + (long) WRITE_SIZE_BYTES * (writesByRange.size() + deletionsByRange.size());
   }
 
   /**

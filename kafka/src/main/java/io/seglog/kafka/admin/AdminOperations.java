@@ -150,7 +150,10 @@ public record AdminOperations(
               Operation.newBuilder().setAlterTopic(change).build(),
               options,
               result -> {
-                if (change.getRequiresNewRanges()
+                if (result.hasErrorCode(ErrorCode.CONFIG_MISMATCH)) {
+                  // Another change was applied after the lookup.
+                  alterTopic(name, planner, options, callback);
+                } else if (change.getRequiresNewRanges()
                     && !options.validateOnly()
                     && result.hasErrorCode(ErrorCode.INVALID_REQUEST)) {
                   // After a concurrent expansion, the planner has the precise error.

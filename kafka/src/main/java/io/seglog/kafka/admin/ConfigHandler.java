@@ -23,7 +23,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
@@ -76,7 +75,7 @@ public record ConfigHandler(AdminOperations operations) {
     return "key " + Failures.quoteText(key) + " has a null value";
   }
 
-  private static String requireValue(String key, @Nullable String value) {
+  static String requireValue(String key, @Nullable String value) {
     if (value == null) {
       throw Errors.INVALID_REQUEST.exception(describeNullValue(key));
     }
@@ -211,7 +210,7 @@ public record ConfigHandler(AdminOperations operations) {
             alterResource(
                 resource.resourceType(),
                 resource.resourceName(),
-                _ -> planUpdates(resource),
+                topic -> ConfigUpdates.planUpdates(resource, topic),
                 request.validateOnly(),
                 error ->
                     done.accept(
@@ -222,25 +221,6 @@ public record ConfigHandler(AdminOperations operations) {
                             .setErrorMessage(error.message()))),
         (List<IncrementalAlterConfigsResponseData.AlterConfigsResourceResponse> results) ->
             call.sendResponse(new IncrementalAlterConfigsResponseData().setResponses(results)));
-  }
-
-  /** MirrorMaker deletes every key that its source leaves unset, including unknown ones. */
-  private static List<ConfigEntry> planUpdates(
-      IncrementalAlterConfigsRequestData.AlterConfigsResource resource) {
-    return resource.configs().stream()
-        .map(ConfigHandler::planUpdate)
-        .filter(entry -> entry.hasValue() || TopicConfigs.isKnownKey(entry.getKey()))
-        .toList();
-  }
-
-  private static ConfigEntry planUpdate(IncrementalAlterConfigsRequestData.AlterableConfig update) {
-    return switch (AlterConfigOp.OpType.forId(update.configOperation())) {
-      case SET -> createEntry(update.name(), requireValue(update.name(), update.value()));
-      case DELETE -> createEntry(update.name(), null);
-      case null, default ->
-          throw Errors.INVALID_CONFIG.exception(
-              "key " + Failures.quoteText(update.name()) + " supports only SET and DELETE");
-    };
   }
 
   private void replaceConfigs(KafkaCall<AlterConfigsRequest> call) {
@@ -268,7 +248,7 @@ public record ConfigHandler(AdminOperations operations) {
    * AlterConfigs restores the default of every key that the request omits. The shard skips the keys
    * without an override, so a reset of all keys replaces the config atomically.
    */
-  private static List<ConfigEntry> planReplacement(
+  private static AlterTopic.Builder planReplacement(
       AlterConfigsRequestData.AlterConfigsResource resource, TopicInfo topic) {
     var entriesByKey = new TreeMap<String, ConfigEntry>();
     TopicConfigs.ALL.forEach(
@@ -285,21 +265,17 @@ public record ConfigHandler(AdminOperations operations) {
             entriesByKey.put(
                 config.name(),
                 createEntry(config.name(), requireValue(config.name(), config.value()))));
-    return List.copyOf(entriesByKey.values());
+    return AlterTopic.newBuilder().addAllConfigChanges(entriesByKey.values());
   }
 
   private void alterResource(
       byte type,
       String name,
-      Function<TopicInfo, List<ConfigEntry>> planner,
+      Function<TopicInfo, AlterTopic.Builder> planner,
       boolean validateOnly,
       Consumer<ApiError> callback) {
     if (type == ConfigResource.Type.TOPIC.id()) {
-      operations.alterTopic(
-          name,
-          topic -> AlterTopic.newBuilder().addAllConfigChanges(planner.apply(topic)),
-          new Options(validateOnly),
-          callback);
+      operations.alterTopic(name, planner, new Options(validateOnly), callback);
     } else {
       callback.accept(RESOURCE_REFUSED);
     }

@@ -39,6 +39,14 @@ public final class ConfigEntries {
     return List.copyOf(entriesByKey.values());
   }
 
+  /** Returns the entry of {@code key} in {@code entries}, or else one without a value. */
+  public static ConfigEntry getEntry(List<ConfigEntry> entries, String key) {
+    return entries.stream()
+        .filter(entry -> entry.getKey().equals(key))
+        .findFirst()
+        .orElseGet(() -> ConfigEntry.newBuilder().setKey(key).build());
+  }
+
   /** Applies normalized {@code changes} to {@code overrides}. An absent value removes its key. */
   public static List<ConfigEntry> mergeEntries(
       List<ConfigEntry> overrides, List<ConfigEntry> changes) {

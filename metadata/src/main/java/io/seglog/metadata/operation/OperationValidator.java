@@ -132,6 +132,7 @@ public final class OperationValidator {
     return findFirstFailure(
         checkBounds("range_count", alter.getRangeCount(), 0, MAX_RANGE_COUNT),
         checkNonNegative("issued_at_millis", alter.getIssuedAtMillis()),
+        ConfigEntries.validateEntries(alter.getExpectedOverridesList()),
         ConfigEntries.validateEntries(alter.getConfigChangesList()));
   }
 

@@ -59,12 +59,14 @@ public final class TopicConfigs {
           Frames.MAX_SIZE_BYTES / 2,
           "Largest record batch.");
 
-  private static final Setting<String> CLEANUP_POLICY =
+  /** The only key whose value is a list. */
+  public static final Setting<String> CLEANUP_POLICY =
       new Setting<>(
           "cleanup.policy",
           "delete",
           "delete applies the retention, and compact keeps the last record of each key.",
           TopicConfigs::parseCleanupPolicy);
+
   private static final Setting<Long> TOMBSTONE_RETENTION_MILLIS =
       declareInteger(
           "delete.retention.ms",

@@ -240,6 +240,12 @@ public final class Topic {
         && configOverrides.stream().anyMatch(entry -> entry.getKey().equals(key));
   }
 
+  /** Returns whether each of {@code entries} is stored, or is without a value and absent. */
+  boolean matchesOverrides(List<ConfigEntry> entries) {
+    return entries.stream()
+        .allMatch(entry -> entry.equals(ConfigEntries.getEntry(configOverrides, entry.getKey())));
+  }
+
   /** Returns whether {@code key} counts as an override, but may be a copied default. */
   public boolean hasUnknownOrigin(String key) {
     return hasOverride(key) && !requestedKeys.contains(key);

@@ -114,6 +114,9 @@ final class TopicCommands {
     if (firstOutcome == null) {
       return topic.flatMap(value -> applyNewAlter(value, key, command, context));
     }
+    if (firstOutcome == ErrorCode.CONFIG_MISMATCH) {
+      return createMismatchFailure();
+    }
     if (firstOutcome != RequestHistory.SUCCESS) {
       return createCapacityFailure(context);
     }
@@ -188,6 +191,10 @@ final class TopicCommands {
           ErrorCode.INVALID_REQUEST,
           "range_count=%d is the current count".formatted(newRangeCount));
     }
+    if (!topic.matchesOverrides(alter.getExpectedOverridesList())) {
+      alters.recordOutcome(key, alter.getIssuedAtMillis(), ErrorCode.CONFIG_MISMATCH, context);
+      return createMismatchFailure();
+    }
     boolean hasCapacity = hasCapacity(newRangeCount - oldRangeCount, context);
     ErrorCode outcome = hasCapacity ? RequestHistory.SUCCESS : ErrorCode.INVALID_REQUEST;
     alters.recordOutcome(key, alter.getIssuedAtMillis(), outcome, context);
@@ -209,6 +216,11 @@ final class TopicCommands {
       }
     }
     return createReply(topic);
+  }
+
+  private static Result<Reply> createMismatchFailure() {
+    return Result.ofFailure(
+        ErrorCode.CONFIG_MISMATCH, "the topic's config differs from expected_overrides");
   }
 
   /** Omits the resets of keys without an override, which must not pick up a newer default. */

@@ -88,7 +88,10 @@ class TlsOutputCloseTest {
     var policy =
         new Policy(
             SslContextBuilder.forServer(identity.key(), identity.cert()).build(),
-            SslContextBuilder.forClient().trustManager(identity.cert()).protocols(protocol).build());
+            SslContextBuilder.forClient()
+                .trustManager(identity.cert())
+                .protocols(protocol)
+                .build());
     identity.delete();
     Address address = startListener(policy, resetsOnExit);
     SslHandler handler =

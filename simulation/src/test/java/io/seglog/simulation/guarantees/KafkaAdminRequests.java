@@ -62,12 +62,17 @@ final class KafkaAdminRequests {
   /** For version 1. A null {@code value} resets the key. */
   static IncrementalAlterConfigsRequestData buildUpdate(
       String name, String key, @Nullable String value) {
+    return buildUpdate(
+        name, key, value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET, value);
+  }
+
+  /** For version 1. */
+  static IncrementalAlterConfigsRequestData buildUpdate(
+      String name, String key, AlterConfigOp.OpType type, @Nullable String value) {
     var resource =
         new IncrementalAlterConfigsRequestData.AlterConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())
             .setResourceName(name);
-    AlterConfigOp.OpType type =
-        value == null ? AlterConfigOp.OpType.DELETE : AlterConfigOp.OpType.SET;
     resource
         .configs()
         .add(

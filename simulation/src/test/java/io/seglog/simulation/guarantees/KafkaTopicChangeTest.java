@@ -9,6 +9,7 @@ import static io.seglog.simulation.guarantees.KafkaAdminRequests.buildUpdate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
+import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -20,21 +21,25 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
 import org.apache.kafka.common.message.AlterConfigsResponseData;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopicConfig;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Kafka's topic changes are atomic, and their responses tell what happened. */
 class KafkaTopicChangeTest extends TopicChangeTestBase {
   private static final String RETENTION = "retention.ms";
+  private static final String POLICY = "cleanup.policy";
 
   private final SimulatedKafkaClient client = connectClient(0, LIBRDKAFKA);
 
@@ -89,6 +94,59 @@ class KafkaTopicChangeTest extends TopicChangeTestBase {
     assertThat(lookUpTopic(TOPIC).getValue().getConfigOverridesList())
         .singleElement()
         .matches(entry -> !entry.getKey().equals("segment.bytes"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", cleanup.policy, APPEND, compact, NONE, 'compact,delete'",
+    "compact, Cleanup.Policy, APPEND, ' Compact', NONE, compact",
+    "'compact,delete', cleanup.policy, SUBTRACT, 'other, Delete', NONE, compact",
+    "compact, cleanup.policy, SUBTRACT, compact, INVALID_CONFIG, compact",
+    "compact, cleanup.policy, APPEND, other, INVALID_CONFIG, compact",
+    "compact, cleanup.policy, APPEND, , INVALID_REQUEST, compact",
+    "compact, retention.ms, APPEND, 1, INVALID_CONFIG, compact"
+  })
+  void updatesListValue(
+      String initialPolicy,
+      String key,
+      OpType type,
+      String value,
+      Errors expectedError,
+      String expectedPolicy) {
+    client.callApi(buildUpdate(TOPIC, POLICY, initialPolicy), 1);
+
+    ApiMessage response = client.callApi(buildUpdate(TOPIC, key, type, value), 1);
+
+    assertThat(getUpdateError(response)).isEqualTo(expectedError);
+    assertThat(getPolicy()).isEqualTo(expectedPolicy);
+  }
+
+  /** Each subtraction is valid alone, but the second one would leave an empty list. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void losesNoConcurrentListUpdate(boolean isPipelined) {
+    client.callApi(buildUpdate(TOPIC, POLICY, "compact,delete"), 1);
+    SimulatedKafkaClient otherClient = isPipelined ? client : connectClient(1, LIBRDKAFKA);
+
+    client.sendRequest(buildUpdate(TOPIC, POLICY, OpType.SUBTRACT, "compact"), 1);
+    otherClient.sendRequest(buildUpdate(TOPIC, POLICY, OpType.SUBTRACT, "delete"), 1);
+
+    List<Errors> errors =
+        Stream.of(client, otherClient)
+            .map(sender -> getUpdateError(sender.awaitResponse().orElseThrow()))
+            .toList();
+    assertThat(errors).containsOnlyOnce(Errors.NONE);
+    assertThat(getPolicy()).isEqualTo(errors.getFirst() == Errors.NONE ? "delete" : "compact");
+  }
+
+  private String getPolicy() {
+    return ConfigEntries.getEntry(lookUpTopic(TOPIC).getValue().getConfigOverridesList(), POLICY)
+        .getValue();
+  }
+
+  private static Errors getUpdateError(ApiMessage response) {
+    return Errors.forCode(
+        ((IncrementalAlterConfigsResponseData) response).responses().getFirst().errorCode());
   }
 
   @Test

@@ -149,7 +149,7 @@ class JavaClientsTest {
     alterConfig(resource, AlterConfigOp.OpType.DELETE, "min.insync.replicas", "");
     alterConfig(resource, AlterConfigOp.OpType.DELETE, "remote.log.copy.disable", "");
     assertThatThrownBy(
-            () -> alterConfig(resource, AlterConfigOp.OpType.APPEND, "cleanup.policy", "compact"))
+            () -> alterConfig(resource, AlterConfigOp.OpType.APPEND, "retention.ms", "1"))
         .isInstanceOf(InvalidConfigurationException.class);
     assertThat(listOverrides(resource)).containsExactly("retention.ms=60000");
 
