@@ -181,5 +181,6 @@ One run each, on a loaded host.
 | 60 KafkaJS groups on one gateway of 96 MiB, each 46 MiB behind | All complete and in order in 16 s |
 | Eight KafkaJS groups, one of four brokers paused for 8 s | No record missing or repeated, and no rejoin |
 | The same with a kill | No record missing. Three groups paused for 18 to 22 s, and repeated 16 to 32 records. On 0.3, five groups stopped, and had not resumed after 32 s. |
+| Two more kills | One of eight groups had not resumed after 32 s. In a 50 s run, three of 24 restarted after 9 to 13 s, joined after 30 to 33 s, and caught up. I did not trace the time between those two steps. |
 
 Authorization by name, by id and from a route hint was only read in the code. Cut links ran only in the simulator.
