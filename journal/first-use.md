@@ -36,7 +36,7 @@ protocols. Each had a group of two members. Compaction, a quota and a default we
 
 In each run no append failed, the log equalled the acknowledgements, and the groups received every record. Groups repeated uncommitted records during
 the upgrade and after the two full stops, and none in the later rolling restart. In one of three runs, a KIP-848 consumer threw the
-[known client race](../docs/using/kafka-compatibility.md#tested-clients) once. A topic that 0.1 had written was compacted from 20,000 records to its 100 keys.
+[known client race](../docs/using/client-limitations.md#consumers) once. A topic that 0.1 had written was compacted from 20,000 records to its 100 keys.
 
 The split of the runtime package had made a 0.1 binary that calls `Environment.eventLoop()` fail with `NoSuchMethodError`, so those types moved back. Of 718
 public signatures that client programs can reach, `Environment`'s constructor and `network()` differ.
