@@ -104,3 +104,7 @@ They stayed with that generation stopped, and a trace showed the third defect. A
 
 By reading, ballots are unique across restarts (a random 63-bit incarnation), and `RegisterHistory` rejects stale reads and lost updates, as
 its table and the nine mutations show. It does not notice a function that is applied twice, which the API permits.
+
+On four real brokers, all three shards were recovered, 7 s apart: no log mentioned a register, no shard command followed in 10 idle seconds,
+and a native client's read, `prepare`, `record_generation` and `finish_rebuild` got `NOT_AUTHORIZED`. A full shard and a new leader during
+a rebuild have one test without Raft, with 300 keys. Snapshots during a rebuild are tested only on the table.
