@@ -3,6 +3,7 @@ package io.seglog.server;
 import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.membership.MembershipSettings;
+import io.seglog.membership.gossip.transport.GossipCodec;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.message.BrokerInfo;
@@ -92,6 +93,12 @@ public final class BrokerConfig {
               .formatted(host));
     }
     requireDistinctAddresses(settings);
+    int sizeBytes = createBrokerInfo(settings, /* dataLoopCount= */ 1).getSerializedSize();
+    if (sizeBytes > GossipCodec.MAX_BROKER_INFO_BYTES) {
+      throw new IllegalArgumentException(
+          "advertised.host, datacenter, rack and kafka.listeners take %d bytes, above the limit of %d"
+              .formatted(sizeBytes, GossipCodec.MAX_BROKER_INFO_BYTES));
+    }
     return settings;
   }
 

@@ -10,9 +10,6 @@ import java.util.regex.Pattern;
 
 /** An entry of {@code kafka.listeners}: a Kafka listener besides the one on {@code kafka.port}. */
 public record NamedListener(String name, Address bindAddress, Address advertisedAddress) {
-  /** Several members' endpoints must fit in one gossip datagram. */
-  private static final int MAX_ENCODED_BYTES = 256;
-
   private static final Pattern ENTRY = Pattern.compile("([\\w-]{1,32})\\s*=([^/]+)(?:/([^/]+))?");
 
   /** Parses NAME=BIND_ADDRESS[/ADVERTISED_ADDRESS],... */
@@ -24,13 +21,6 @@ public record NamedListener(String name, Address bindAddress, Address advertised
             .toList();
     if (listeners.stream().map(NamedListener::name).distinct().count() < listeners.size()) {
       throw new IllegalArgumentException("each listener needs a different name");
-    }
-    int sizeBytes =
-        listeners.stream().mapToInt(entry -> entry.toEndpoint().getSerializedSize() + 3).sum();
-    if (sizeBytes > MAX_ENCODED_BYTES) {
-      throw new IllegalArgumentException(
-          "the names and advertised addresses take %d bytes, above the limit of %d"
-              .formatted(sizeBytes, MAX_ENCODED_BYTES));
     }
     return listeners;
   }

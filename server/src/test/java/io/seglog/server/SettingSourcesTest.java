@@ -82,9 +82,11 @@ class SettingSourcesTest {
 
   @Test
   void refusesListenersThatExceedGossipLimit() {
-    assertThatThrownBy(
-            () -> loadSettings("kafka.listeners=a=127.0.0.2:1/" + "h".repeat(250) + ":1"))
-        .hasMessageContaining("above the limit of 256");
+    assertThatThrownBy(() ->
+            loadSettings(
+                "advertised.host=" + "a".repeat(200),
+                "kafka.listeners=a=127.0.0.2:1/" + "h".repeat(230) + ":1"))
+        .hasMessageContainingAll("advertised.host", "kafka.listeners", "above the limit of 450");
   }
 
   @Test
@@ -98,8 +100,8 @@ class SettingSourcesTest {
     assertThat(new ClientNetwork("other").findBrokerInfo(broker)).isNull();
   }
 
-  private static Settings loadSettings(String assignment) throws IOException {
+  private static Settings loadSettings(String... assignments) throws IOException {
     return BrokerConfig.loadSettings(
-        new SettingSources(null, REQUIRED_VARIABLES, List.of(assignment)));
+        new SettingSources(null, REQUIRED_VARIABLES, List.of(assignments)));
   }
 }

@@ -44,6 +44,11 @@ final class BrokerConfigFiles {
             "the launcher assigns " + entry.getKey() + "; it cannot be changed with --set");
       }
     }
+    if (state.brokers().size() > 1 && !settings.getOrDefault("kafka.listeners", "").isBlank()) {
+      throw new IllegalArgumentException(
+          "%d local brokers cannot share the ports of kafka.listeners; start each with seglog server"
+              .formatted(state.brokers().size()));
+    }
     settings.putIfAbsent("seeds", share == null ? state.bootstrap() : share.seeds());
     if (share != null) {
       settings.putIfAbsent("listen.host", share.host());

@@ -81,6 +81,21 @@ class LauncherTest {
   }
 
   @Test
+  void acceptsKafkaListenersOnlyForSingleBroker() {
+    var settings = Map.of("kafka.listeners", "outer=127.0.0.2:2000");
+    var options = new ClusterOptions(0, 4, 1000, 0, 0, settings, List.of(), null);
+    LocalBroker broker = LocalBroker.create(directory, options, 0);
+    var oneBroker = ClusterState.create("test", false, options, List.of(broker));
+    var twoBrokers =
+        ClusterState.create(
+            "test", false, options, List.of(broker, LocalBroker.create(directory, options, 1)));
+
+    assertThat(BrokerConfigFiles.createSettings(oneBroker, broker)).containsAllEntriesOf(settings);
+    assertThatThrownBy(() -> BrokerConfigFiles.createSettings(twoBrokers, broker))
+        .hasMessageContainingAll("kafka.listeners", "2 local brokers");
+  }
+
+  @Test
   void keepsEachRackInOneDatacenter() {
     var options = new ClusterOptions(0, 4, 1000, 0, 0, Map.of(), List.of(), null);
 

@@ -24,9 +24,11 @@ public record ClientNetwork(String listenerName) {
 
   /** Returns those of {@code members} that have this listener. */
   public List<Member> filterMembers(List<Member> members) {
-    return listenerName.isEmpty()
-        ? members
-        : members.stream().filter(member -> findEndpoint(member.info()) != null).toList();
+    return listenerName.isEmpty() ? members : members.stream().filter(this::hasListener).toList();
+  }
+
+  public boolean hasListener(Member member) {
+    return listenerName.isEmpty() || findEndpoint(member.info()) != null;
   }
 
   private @Nullable KafkaEndpoint findEndpoint(BrokerInfo broker) {

@@ -185,7 +185,9 @@ final class FetchSession {
   int selectReplica(PartitionRead read) {
     return !mayRedirect()
         ? ReplicaRedirects.NO_REPLICA
-        : handler.getRedirects().selectReplica(sessionNumber, datacenter, read);
+        : handler
+            .getRedirects()
+            .selectReplica(sessionNumber, connection.getNetwork(), datacenter, read);
   }
 
   void addReadyPartition(SessionPartition partition) {

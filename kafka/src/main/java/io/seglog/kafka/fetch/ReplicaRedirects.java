@@ -1,7 +1,9 @@
 package io.seglog.kafka.fetch;
 
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.gateway.ReplicaLocator;
+import io.seglog.membership.Member;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.limits.LruCache;
 import java.util.concurrent.TimeUnit;
@@ -44,12 +46,15 @@ final class ReplicaRedirects {
   }
 
   /** Returns the replica in {@code datacenter} that should serve {@code read}, or NO_REPLICA. */
-  int selectReplica(long sessionNumber, String datacenter, PartitionRead read) {
+  int selectReplica(
+      long sessionNumber, ClientNetwork network, String datacenter, PartitionRead read) {
     int brokerId =
         ReplicaLocator.findReplicaId(context.getMembership(), read.route, datacenter)
             .orElse(NO_REPLICA);
+    Member replica = brokerId == NO_REPLICA ? null : context.getMembership().findMember(brokerId);
     // Only the leader answers for an offset that is out of range.
-    if (brokerId == NO_REPLICA
+    if (replica == null
+        || !network.hasListener(replica)
         || read.offset < read.startOffset
         || read.offset > read.commitOffset) {
       return NO_REPLICA;
