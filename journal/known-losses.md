@@ -91,3 +91,26 @@ L is the README's table of losses, and W that of wrong answers, in their order. 
 - **L2 did not show on Kafka at first.** The client had to connect to the paused broker, and timed out before it sent the request. The test now connects first.
 - **The migration test had passed by luck.** With the aborted transaction added, a broker kill duplicated 715 of 90,000 records, because Connect turns idempotence off. The guide now turns it on.
 - **Stripping a no-break space looked like the clean result.** A broker of 0.3 may already keep its data under such a path, and would then start on an empty directory. It is refused instead.
+
+## Cost
+
+`seglog bench --brokers 6 --cores-per-broker 2 --workload few-topics --rate 100000 --warmup 10s --duration 10s [--kafka]` ran on 2d039fad and 2d9e7b4d alternately, on a 32-core AMD EPYC virtual machine.
+Other tenants took 6 to 16 cores during the first two rounds, so only the third compares the versions. It shows no cost in CPU time or p99. No run had a failed or wrong record.
+
+| Client | Figure | 0.3 | 0.4 |
+|---|---|---|---|
+| Native | Broker CPU per record, µs | 50.3; 33.9; 43.1 | 44.4; 47.6; 42.7 |
+| Native | Acknowledgement p99, ms | 38; 158; 9.3 | 29; 20; 10.4 |
+| Kafka's Java client | Broker CPU per record, µs | 45.5; 48.6; 48.0 | 36.3; 46.0; 46.9 |
+| Kafka's Java client | Acknowledgement p99, ms | 78; 34; 20.4 | 238; 88; 20.1 |
+
+The files above have the costs of the gateway, of group moves and of confirmed changes.
+
+## The reproductions
+
+On 382eb3d6, the 15 scripts of the later finds passed on real processes. On 2d9e7b4d, so did 96 of the 98 scripts of bugs that 0.3 had fixed. Two no longer fit:
+
+| Script | Why | Replacement |
+|---|---|---|
+| `operator-upgrade-blocks-voter-replacement` | It runs two releases in one cluster. | The last phase of `bin/check-upgrade 0.1` |
+| `topic-reused-id-reads-deleted-records` | Its hand-written native client answers no `PING`, so each of its creates waits 2 s and is refused. | The same script passes with two more lines that answer. `TopicIdChoiceTest` is unchanged. |

@@ -347,6 +347,29 @@ class ClientLimitationsAcceptance {
     }
   }
 
+  /** Seglog refuses this commit of a Java member. */
+  @Test
+  void delayedMemberCommitReplacesLaterOne() {
+    assumeTrue(cluster instanceof ReferenceKafka);
+    try (KafkaConsumer<String, String> member =
+        joinGroup(Map.of("bootstrap.servers", relay.getBootstrap(), "request.timeout.ms", 5000))) {
+      Delay delay = relay.delayRequests(ApiKeys.OFFSET_COMMIT);
+      var hasTimedOut = new AtomicBoolean();
+      member.commitAsync(
+          Map.of(partition, new OffsetAndMetadata(5)),
+          (_, error) -> hasTimedOut.set(error != null));
+      waitUntil(
+          "the commit times out", () -> member.poll(POLL_TIMEOUT).isEmpty() && hasTimedOut.get());
+      relay.removeDelays();
+      member.commitSync(Map.of(partition, new OffsetAndMetadata(10)));
+      assertThat(javaClient.getCommittedOffset(name, partition)).isEqualTo(10);
+
+      delay.releaseFrames();
+
+      AcceptanceCluster.waitForValue(() -> javaClient.getCommittedOffset(name, partition), 5L);
+    }
+  }
+
   /** The race needs many leader changes, which only Kafka can make on request. */
   @Test
   void javaConsumerProtocolThrowsFromPollAtLeaderChange() {

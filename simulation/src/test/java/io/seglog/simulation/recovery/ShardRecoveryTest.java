@@ -73,7 +73,10 @@ class ShardRecoveryTest {
     assertThat(report.getGapRangeCount()).isEqualTo(2);
     fixture.appendRecords(TOPIC, 2, 10);
     assertThat(fixture.acknowledgedIds.keySet())
-        .allMatch(position -> position.offset() % Segments.MAX_RECORD_COUNT < 30);
+        .allMatch(position ->
+            position.offset() < 20
+                || (position.offset() - 20 >= Segments.MAX_RECORD_COUNT
+                    && position.offset() - 30 < Segments.MAX_RECORD_COUNT));
     assertRefusal(
         fixture.requestRecovery(fixture.admin, 1), ErrorCode.INVALID_REQUEST, "has a quorum");
     SimulatedBroker leaving = fixture.listVoters().getFirst();
