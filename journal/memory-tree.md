@@ -68,3 +68,9 @@ One run each, with 128 MiB of heap on a busy host.
 ## Replaced tests
 
 `StateMemoryTest` became `MemoryLimitsTest`, with the same three cases. Four simulator tests that added to a gauge by name now add the same bytes to the tree.
+
+## A failure of the comparison test
+
+`HeapAccountingTest` failed once on 5ab669c4, with an error of 1,477 KB against a limit of 864. Six instrumented runs took eight samples each, 400 ms apart. One of the 48 was 2,089 KB above
+the next, which is one heap region of 2 MiB. The other 47 had errors of -185 to -412 KB. What occupies that region was not traced. Each measurement is now the least of three samples,
+and the limits are unchanged. Nobody else has checked that change.

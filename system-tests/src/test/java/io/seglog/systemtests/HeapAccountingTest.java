@@ -39,6 +39,7 @@ class HeapAccountingTest {
   private static final int BATCH_SIZE = 500;
   private static final int WARM_UP_BATCH_COUNT = 4;
   private static final int MEASURED_BATCH_COUNT = 12;
+  private static final int SAMPLE_COUNT = 3;
 
   /** Less than one entry of a hash map with its key, for each topic on each broker. */
   private static final int MAX_ERROR_BYTES_PER_TOPIC = 48;
@@ -89,9 +90,15 @@ class HeapAccountingTest {
             "client_connections")) {
       waitUntilZero(cluster, gauge);
     }
-    System.gc();
-    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed()
-        - cluster.sumMetric("accounted_heap_bytes");
+    // One sample can include a further heap region of 2 MiB. A retained structure is in all.
+    long minBytes = Long.MAX_VALUE;
+    for (int count = 0; count < SAMPLE_COUNT; count++) {
+      Thread.sleep(400);
+      System.gc();
+      long usedBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+      minBytes = Math.min(minBytes, usedBytes - cluster.sumMetric("accounted_heap_bytes"));
+    }
+    return minBytes;
   }
 
   private static void waitUntilZero(EmbeddedCluster cluster, String gauge)
