@@ -190,6 +190,7 @@ final class SimulatedConnection implements Connection {
   private void flushFrames() {
     flushRequested = false;
     if (output != null && !closed) {
+      eventLoop.chargeCpu(unsentFrames.isEmpty() ? 0 : SimulatedCpu.SOCKET_CALL_NANOS);
       unsentBytes -= output.sendFrames(unsentFrames);
       if (outputClosed && unsentFrames.isEmpty()) {
         output.sendEndOfStream();
@@ -207,6 +208,7 @@ final class SimulatedConnection implements Connection {
       writableEventPending = false;
       handler.onWritable();
     }
+    long socketCallNanos = SimulatedCpu.SOCKET_CALL_NANOS;
     while (handler != null && input != null && !closed) {
       byte[] nextPayload = readingPaused ? null : input.peekFrame();
       if (nextPayload != null
@@ -216,6 +218,9 @@ final class SimulatedConnection implements Connection {
       }
       byte[] payload = readingPaused ? null : input.pollFrame();
       if (payload != null) {
+        eventLoop.chargeCpu(
+            socketCallNanos + SimulatedCpu.FRAME_NANOS + SimulatedCpu.BYTE_NANOS * payload.length);
+        socketCallNanos = 0;
         deliverFrame(handler, payload);
       } else if (input.isAtEnd()) {
         abortConnection();

@@ -28,6 +28,7 @@ final class SimulatedDatagramSocket implements DatagramSocket {
   @Override
   public void sendDatagram(Address destination, ByteBuf datagram) {
     if (!closed && eventLoop.process.isAlive()) {
+      eventLoop.chargeCpu(SimulatedCpu.SOCKET_CALL_NANOS);
       network.sendDatagram(
           eventLoop.process.getMachine(), port, destination, ByteBufUtil.getBytes(datagram));
     }
@@ -48,6 +49,8 @@ final class SimulatedDatagramSocket implements DatagramSocket {
     eventLoop.addNetworkEvent(() -> {
       bufferedDatagramCount--;
       if (!closed) {
+        eventLoop.chargeCpu(
+            SimulatedCpu.SOCKET_CALL_NANOS + SimulatedCpu.BYTE_NANOS * payload.length);
         network.deliverMessage(payload, datagram -> receiver.accept(sender, datagram));
       }
     });

@@ -54,16 +54,30 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
   }
 
   private void runIteration() {
-    runQueue(networkEvents, networkEvents.size());
-    runQueue(tasks, tasks.size() + simulator.getRandom().nextInt(MAX_NEW_TASKS_PER_ITERATION));
+    chargeCpu(SimulatedCpu.WAKEUP_NANOS);
+    runQueue(networkEvents, networkEvents.size(), this::runTasks);
+  }
+
+  private void runTasks() {
+    int maxCount = tasks.size() + simulator.getRandom().nextInt(MAX_NEW_TASKS_PER_ITERATION);
+    runQueue(tasks, maxCount, () -> awaitCpu(this::endIteration));
+  }
+
+  private void endIteration() {
     isRunScheduled = false;
     requestWakeup();
   }
 
-  private void runQueue(Queue<Runnable> queue, int maxCount) {
+  private void runQueue(Queue<Runnable> queue, int maxCount, Runnable continuation) {
     for (int i = 0; i < maxCount && !queue.isEmpty() && process.isRunnable(); i++) {
+      if (isTimeSliceUsed()) {
+        int remainingCount = maxCount - i;
+        awaitCpu(() -> runQueue(queue, remainingCount, continuation));
+        return;
+      }
       runTask(queue.remove());
     }
+    continuation.run();
   }
 
   /** Stays cancellable between its expiry and its turn in the task queue. */

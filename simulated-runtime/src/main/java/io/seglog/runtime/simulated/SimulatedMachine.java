@@ -7,13 +7,17 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A host name, a clock and a disk, which outlive the one process that runs on them at a time. */
+/**
+ * A host name, a clock, processors and a disk, which outlive the one process that runs on them at a
+ * time.
+ */
 public final class SimulatedMachine {
   private static final long INITIAL_EPOCH_MILLIS = 1_800_000_000_000L;
 
   private final Simulator simulator;
   private final String hostName;
   private final SimulatedDisk disk;
+  private final SimulatedCpu cpu;
   private final Clock clock = new MachineClock();
   private @Nullable SimulatedProcess process;
   private boolean powered = true;
@@ -28,6 +32,7 @@ public final class SimulatedMachine {
     this.simulator = simulator;
     this.hostName = hostName;
     disk = new SimulatedDisk(simulator);
+    cpu = new SimulatedCpu(simulator);
     resetNanoTimeOrigin();
   }
 
@@ -37,6 +42,10 @@ public final class SimulatedMachine {
 
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  public SimulatedCpu getCpu() {
+    return cpu;
   }
 
   /** Powers the machine on if necessary, and starts a process that has no threads yet. */

@@ -54,7 +54,7 @@ public final class SimulatedProcess implements Host {
 
   @Override
   public long getCpuNanos() {
-    return 0;
+    return threads.stream().mapToLong(SimulatedThread::getCpuNanos).sum();
   }
 
   @Override

@@ -38,7 +38,9 @@ final class SimulatedWorker extends SimulatedThread {
   private void runNextTask(long remainingNanos) {
     if (process.isRunnable() && !disk.isHung()) {
       runTask(tasks.remove());
-      simulator.scheduleNanos(remainingNanos + disk.takeBadSectorDelayNanos(), this::completeTask);
+      long delayNanos = remainingNanos + disk.takeBadSectorDelayNanos();
+      chargeCpu(SimulatedCpu.DISK_TASK_NANOS);
+      awaitCpu(() -> simulator.scheduleNanos(delayNanos, this::completeTask));
     } else if (process.isAlive()) {
       simulator.scheduleNanos(BLOCKED_POLL_INTERVAL_NANOS, () -> runNextTask(remainingNanos));
     }

@@ -1,0 +1,67 @@
+package io.seglog.runtime.simulated;
+
+/**
+ * The processors of one machine, which its running threads share equally. Until {@link
+ * #setCoreCount} is called, work takes no virtual time.
+ *
+ * <p>The costs are those of a small broker with cold caches. {@code BYTE_NANOS} stands for the work
+ * that a message causes, and fits metadata and small records. It overstates large records.
+ */
+public final class SimulatedCpu {
+  static final long WAKEUP_NANOS = 25_000;
+  static final long TASK_NANOS = 3_000;
+  static final long SOCKET_CALL_NANOS = 20_000;
+  static final long DISK_TASK_NANOS = 80_000;
+  static final long FRAME_NANOS = 5_000;
+  static final long BYTE_NANOS = 150;
+
+  /** The work after which an event loop lets virtual time catch up. */
+  static final long TIME_SLICE_NANOS = 500_000;
+
+  private final Simulator simulator;
+  private double coreCount = Double.POSITIVE_INFINITY;
+  private int runningThreadCount;
+  private long usedNanos;
+
+  SimulatedCpu(Simulator simulator) {
+    this.simulator = simulator;
+  }
+
+  /** Limits the machine to {@code newCoreCount} cores, which may be a fraction of one. */
+  public void setCoreCount(double newCoreCount) {
+    if (!(newCoreCount > 0)) {
+      throw new IllegalArgumentException("coreCount=" + newCoreCount + " must be positive");
+    }
+    coreCount = newCoreCount;
+  }
+
+  /** Makes work take no virtual time again. */
+  public void removeLimit() {
+    coreCount = Double.POSITIVE_INFINITY;
+  }
+
+  /** Returns the CPU time that the machine's processes have used while it had a limit. */
+  public long getUsedNanos() {
+    return usedNanos;
+  }
+
+  boolean isLimited() {
+    return Double.isFinite(coreCount);
+  }
+
+  /**
+   * Runs {@code continuation} once {@code cpuNanos} are served, and returns the time until then.
+   */
+  long serveWork(long cpuNanos, Runnable continuation) {
+    runningThreadCount++;
+    usedNanos += cpuNanos;
+    long elapsedNanos = (long) ((double) cpuNanos * Math.max(1, runningThreadCount / coreCount));
+    simulator.scheduleNanos(
+        elapsedNanos,
+        () -> {
+          runningThreadCount--;
+          continuation.run();
+        });
+    return elapsedNanos;
+  }
+}
