@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Runs other programs. */
@@ -13,6 +15,19 @@ public final class Programs {
   public static final Path HOME = Path.of(System.getProperty("seglog.home"));
 
   private Programs() {}
+
+  /** Returns the command that runs {@code mainClass} on this JVM's class path. */
+  public static List<String> createJavaCommand(Class<?> mainClass, String... jvmOptions) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(
+        List.of("--enable-native-access=ALL-UNNAMED", "--sun-misc-unsafe-memory-access=allow"));
+    command.addAll(List.of("-XX:+PerfDisableSharedMem", "-Dio.netty.leakDetection.level=disabled"));
+    command.addAll(List.of(jvmOptions));
+    command.addAll(List.of("-Dseglog.home=" + HOME, "-cp", System.getProperty("java.class.path")));
+    command.add(mainClass.getName());
+    return command;
+  }
 
   /** Runs a program to its end, or kills it after {@link TestCluster#TIMEOUT}. */
   public static CommandResult runProgram(ProcessBuilder builder, String input) {

@@ -22,6 +22,7 @@ final class FaultObserver {
           "raft_elections_won",
           "idle_range_moves",
           "shard_reads",
+          "shard_commands",
           "gossip_refutations",
           "cpu_starvations");
 
@@ -29,10 +30,12 @@ final class FaultObserver {
 
   /** Blocks from before the fault until its end. */
   static List<Figure> observeFault(ClusterProbe probe, FaultPlan plan) {
-    List<BrokerInfo> silencedBrokers = probe.listBrokers(plan::silencesBroker);
+    List<BrokerInfo> silencedBrokers =
+        probe.listBrokers(
+            broker -> plan.affectsBroker(broker) && plan.silencesBroker(broker.getBrokerId()));
     plan.sleepUntil(-1000);
     Supplier<List<Long>> increases =
-        probe.trackMetrics(broker -> !plan.silencesBroker(broker), COUNTER_NAMES);
+        probe.trackMetrics(broker -> !plan.silencesBroker(broker.getBrokerId()), COUNTER_NAMES);
     plan.sleepUntil(plan.getDurationMillis() / 2);
     int unaffectedCount =
         probe.countAnsweringBrokers(

@@ -9,11 +9,13 @@ import java.util.stream.Collectors;
 /**
  * What happens to which brokers, and when. Times are wall-clock times, which all hosts share.
  *
+ * @param laterPausedIds brokers that are paused for the second half of an isolation
  * @param subject the topic or data center that the scenario is about; may be empty
  */
 record FaultPlan(
     Action action,
     List<Integer> brokerIds,
+    List<Integer> laterPausedIds,
     String subject,
     long startEpochMillis,
     long endEpochMillis) {
@@ -27,22 +29,31 @@ record FaultPlan(
   }
 
   static FaultPlan create(Action action, List<Integer> brokerIds, String subject) {
-    return new FaultPlan(action, brokerIds, subject, 0, 0);
+    return new FaultPlan(action, brokerIds, List.of(), subject, 0, 0);
+  }
+
+  FaultPlan withLaterPause(List<Integer> pausedIds) {
+    return new FaultPlan(action, brokerIds, pausedIds, subject, startEpochMillis, endEpochMillis);
   }
 
   FaultPlan withTimes(long newStartEpochMillis, Duration duration) {
     return new FaultPlan(
-        action, brokerIds, subject, newStartEpochMillis, newStartEpochMillis + duration.toMillis());
+        action,
+        brokerIds,
+        laterPausedIds,
+        subject,
+        newStartEpochMillis,
+        newStartEpochMillis + duration.toMillis());
   }
 
   boolean affectsBroker(BrokerInfo broker) {
     return brokerIds.contains(broker.getBrokerId());
   }
 
-  /** Returns whether {@code broker} cannot answer the coordinator during the fault. */
-  boolean silencesBroker(BrokerInfo broker) {
+  /** Returns whether a broker cannot answer the coordinator at the end of the fault. */
+  boolean silencesBroker(int brokerId) {
     return (action == Action.PAUSE || action == Action.KILL || action == Action.ISOLATE)
-        && affectsBroker(broker);
+        && (brokerIds.contains(brokerId) || laterPausedIds.contains(brokerId));
   }
 
   int getDurationSeconds() {

@@ -18,11 +18,11 @@ record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
     HostShare share = state.options().hostShare();
     List<Integer> localIds =
         plan.brokerIds().stream().filter(id -> share == null || share.containsBroker(id)).toList();
-    if (localIds.isEmpty()) {
+    List<LocalBroker> brokers = selectBrokers(state, localIds);
+    List<LocalBroker> laterPausedBrokers = selectBrokers(state, plan.laterPausedIds());
+    if (localIds.isEmpty() && laterPausedBrokers.isEmpty()) {
       return;
     }
-    List<LocalBroker> brokers =
-        state.brokers().stream().filter(broker -> localIds.contains(broker.id())).toList();
     plan.sleepUntil(0);
     switch (plan.action()) {
       case NONE -> {}
@@ -34,10 +34,12 @@ record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
         cluster.restartBrokers(localIds, Duration.ZERO);
       }
       case ISOLATE -> {
-        // Loopback cannot be partitioned. Between hosts, the operator partitions the network.
-        if (share == null) {
-          pauseUntil(brokers, plan, plan.getDurationMillis());
-        }
+        // Loopback cannot be partitioned, so a pause stands in for that.
+        List<LocalBroker> pausedBrokers = share == null ? brokers : List.of();
+        BrokerProcesses.sendSignal(pausedBrokers, "STOP");
+        plan.sleepUntil(plan.getDurationMillis() / 2);
+        pauseUntil(laterPausedBrokers, plan, plan.getDurationMillis());
+        BrokerProcesses.sendSignal(pausedBrokers, "CONT");
       }
       case STARVE -> {
         while (!plan.hasEnded()) {
@@ -50,6 +52,10 @@ record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
         }
       }
     }
+  }
+
+  private static List<LocalBroker> selectBrokers(ClusterState state, List<Integer> brokerIds) {
+    return state.brokers().stream().filter(broker -> brokerIds.contains(broker.id())).toList();
   }
 
   private static void pauseUntil(List<LocalBroker> brokers, FaultPlan plan, long elapsedMillis) {

@@ -1,18 +1,23 @@
 package io.seglog.systemtests.scale;
 
 import io.seglog.cli.CommandRunner;
+import io.seglog.cli.Main;
 import io.seglog.cli.command.CommandException;
 import io.seglog.cli.command.Converters;
 import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.LocalCluster;
 import io.seglog.cli.launcher.Ports;
+import io.seglog.cli.launcher.TemporaryCluster;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.loadgen.workload.TopicSet;
+import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
 import io.seglog.systemtests.scale.Figure.Verdict;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,12 +30,15 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code bin/scenario}. */
 @Command(
@@ -46,6 +54,7 @@ import picocli.CommandLine.Parameters;
     footer = "  bin/scenario rack-loss --brokers 48")
 public final class ScenarioCommand implements Callable<Integer> {
   private static final Duration OPERATION_TIMEOUT_MARGIN = Duration.ofMinutes(1);
+  private static final String NAMESPACE_OPTION = "--namespace-directory";
   private static final int MAX_RACK_SIZE = 40;
   private static final int MIN_RACK_COUNT = 6;
   private static final long BROKER_MEMORY_BYTES = 256L << 20;
@@ -61,7 +70,11 @@ public final class ScenarioCommand implements Callable<Integer> {
               defineScenario("stampede", context -> new StampedeScenario(context, false)),
               defineScenario("kafka-stampede", context -> new StampedeScenario(context, true)),
               defineScenario("shard-loss", ShardLossScenario::new),
-              defineScenario("datacenter-loss", DatacenterLossScenario::new),
+              defineScenario(
+                  "datacenter-loss", context -> new DatacenterLossScenario(context, false)),
+              defineScenario(
+                  "datacenter-and-broker-loss",
+                  context -> new DatacenterLossScenario(context, true)),
               defineScenario("overload", OverloadScenario::new),
               defineScenario("steady", context -> new SteadyScenario(context, false)),
               defineScenario("starvation", context -> new SteadyScenario(context, true))));
@@ -71,8 +84,9 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "SCENARIO",
       description =
           "rack-loss, rack-kill, growth, decommission, stampede, kafka-stampede, shard-loss,"
-              + " datacenter-loss, steady, starvation or overload. Several run in order. A suffix"
-              + " such as :20s overrides --fault-duration, and :20s:5000 also --rate.")
+              + " datacenter-loss, datacenter-and-broker-loss, steady, starvation or overload."
+              + " Several run in order. A suffix such as :20s overrides --fault-duration, and"
+              + " :20s:5000 also --rate.")
   List<String> scenarioNames = new ArrayList<>();
 
   @Mixin ScenarioOptions options = new ScenarioOptions();
@@ -110,6 +124,24 @@ public final class ScenarioCommand implements Callable<Integer> {
       paramLabel = "KEY=VALUE",
       description = "Broker setting of the local cluster. Default: repair.grace.period=10s")
   Map<String, String> brokerSettings = new HashMap<>();
+
+  @Option(
+      names = "--broker-cores",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Cores that the brokers in namespaces share. The load runs on the others.")
+  int brokerCoreCount;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      description = "The bin/seglog of another release, which starts the brokers in namespaces.")
+  @Nullable Path launcherFile;
+
+  @Option(names = NAMESPACE_OPTION, hidden = true)
+  @Nullable Path namespaceDirectory;
+
+  @Spec CommandSpec command;
 
   @Option(
       names = "--ignore-misses",
@@ -151,7 +183,21 @@ public final class ScenarioCommand implements Callable<Integer> {
     if (options.partCount > 1 || clusterDirectory != null) {
       throw new IllegalArgumentException("--parts and --dir require --bootstrap");
     }
-    try (var cluster = new TestCluster(options.brokerCount, createClusterOptions())) {
+    if (namespaceDirectory != null) {
+      return runOnNamespaceCluster(topics, namespaceDirectory);
+    }
+    if (scenarioNames.stream().allMatch(name -> name.startsWith("datacenter-"))) {
+      if (NamespaceNetwork.isSupported()) {
+        return restartInNamespace();
+      }
+      terminal.printMessage("Without network namespaces, ip and nft, the data center is paused");
+    }
+    if (brokerCoreCount > 0 || launcherFile != null) {
+      throw new IllegalArgumentException(
+          "--broker-cores and --launcher require namespaces, and only data center scenarios");
+    }
+    int firstPort = basePort > 0 ? basePort : Ports.findFreeBasePort(2 * options.brokerCount);
+    try (var cluster = new TestCluster(options.brokerCount, createClusterOptions(firstPort))) {
       cluster.startCluster();
       int exitStatus = CommandException.FAILURE_STATUS;
       try {
@@ -167,6 +213,44 @@ public final class ScenarioCommand implements Callable<Integer> {
         }
       }
     }
+  }
+
+  private int restartInNamespace() throws IOException {
+    Path directory = Files.createTempDirectory("seglog-cluster-");
+    var arguments = new ArrayList<>(NamespaceNetwork.UNSHARE_COMMAND);
+    arguments.addAll(Programs.createJavaCommand(ScenarioCommand.class, "-XX:+UseZGC"));
+    arguments.addAll(command.commandLine().getParseResult().originalArgs());
+    arguments.add(NAMESPACE_OPTION + "=" + directory);
+    Process process = new ProcessBuilder(arguments).redirectError(Redirect.INHERIT).start();
+    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+    process.inputReader().lines().forEach(terminal::printLine);
+    int exitStatus = process.onExit().join().exitValue();
+    try (Stream<Path> files =
+        Files.find(
+            directory,
+            2,
+            (file, attributes) ->
+                attributes.isDirectory() && file.getFileName().toString().startsWith("broker-"))) {
+      (exitStatus == 0 ? List.of(directory) : files.toList())
+          .forEach(TemporaryCluster::deleteDirectory);
+    }
+    if (exitStatus != 0) {
+      terminal.printMessage("The broker logs are in " + directory);
+    }
+    return exitStatus;
+  }
+
+  private int runOnNamespaceCluster(TopicSet topics, Path directory) throws IOException {
+    var cluster =
+        new NamespaceCluster(
+            directory,
+            launcherFile == null
+                ? Programs.createJavaCommand(Main.class)
+                : List.of(launcherFile.toString()),
+            options.brokerCount,
+            createClusterOptions(basePort > 0 ? basePort : ClusterOptions.DEFAULT_BASE_PORT));
+    cluster.startCluster(brokerCoreCount);
+    return runScenarios(topics, cluster.getBootstrap(), cluster::applyFault);
   }
 
   private int runOnExternalCluster(TopicSet topics, String addresses) throws IOException {
@@ -200,12 +284,12 @@ public final class ScenarioCommand implements Callable<Integer> {
         .withTimeout(options.faultDuration.plus(OPERATION_TIMEOUT_MARGIN));
   }
 
-  private ClusterOptions createClusterOptions() {
+  private ClusterOptions createClusterOptions(int firstPort) {
     brokerSettings.putIfAbsent("repair.grace.period", "10s");
     return new ClusterOptions(
         shardCount,
         Math.max(MIN_RACK_COUNT, Math.ceilDiv(options.brokerCount, MAX_RACK_SIZE)),
-        basePort > 0 ? basePort : Ports.findFreeBasePort(2 * options.brokerCount),
+        firstPort,
         0,
         BROKER_MEMORY_BYTES,
         brokerSettings,

@@ -16,6 +16,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ final class ScenarioContext implements AutoCloseable {
       IntStream.range(0, LOOP_COUNT).mapToObj(_ -> host.createEnvironment("scenario")).toList();
   private volatile Timeline timeline = new Timeline(System.nanoTime());
   private volatile Predicate<String> isolatedTopics = _ -> false;
+  private volatile BiPredicate<String, Integer> liveLeaderRanges = (_, _) -> false;
 
   ScenarioContext(ScenarioOptions options, TopicSet topics, ClientConfig config) {
     this.options = options;
@@ -86,6 +88,7 @@ final class ScenarioContext implements AutoCloseable {
 
   Timeline startTimeline(FaultPlan plan, Predicate<String> newIsolatedTopics) {
     isolatedTopics = newIsolatedTopics;
+    liveLeaderRanges = (_, _) -> false;
     timeline =
         new Timeline(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(plan.getElapsedMillis()));
     return timeline;
@@ -93,6 +96,18 @@ final class ScenarioContext implements AutoCloseable {
 
   long getFaultNanos() {
     return timeline.getFaultNanos();
+  }
+
+  /** Selects the ranges of {@link Series#LIVE_LEADER_APPEND} by topic name and range index. */
+  void setLiveLeaderRanges(BiPredicate<String, Integer> filter) {
+    liveLeaderRanges = filter;
+  }
+
+  void recordAppend(String topicName, int rangeIndex, long dueNanos) {
+    recordOperation(Series.APPEND, topicName, dueNanos);
+    if (liveLeaderRanges.test(topicName, rangeIndex)) {
+      recordOperation(Series.LIVE_LEADER_APPEND, topicName, dueNanos);
+    }
   }
 
   void recordOperation(Series series, String topicName, long dueNanos) {

@@ -29,7 +29,9 @@ final class Timeline {
     BURST,
     LOOKUP,
     /** Operations of any other series that failed, except isolated ones. */
-    FAILURE
+    FAILURE,
+    /** Those of {@link #APPEND} whose range had a leader that the fault does not affect. */
+    LIVE_LEADER_APPEND
   }
 
   /** The encoded latencies of one second of one series. */

@@ -57,7 +57,7 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
           new SendListener() {
             @Override
             public void onAcknowledged(long offset) {
-              context.recordOperation(Series.APPEND, topicName, dueNanos);
+              context.recordAppend(topicName, rangeIndex, dueNanos);
               listener.onAcknowledged(offset);
             }
 

@@ -31,7 +31,8 @@ record WriteShares(Map<Integer, Double> sharesByBrokerId, double hottestRangeSha
   /** Blocks for the sample interval that ends {@code endMillis} after the start of the fault. */
   static WriteShares measureShares(ScenarioContext context, FaultPlan plan, long endMillis) {
     plan.sleepUntil(getSampleStartMillis(endMillis));
-    List<BrokerInfo> brokers = context.probe.listBrokers(broker -> !plan.silencesBroker(broker));
+    List<BrokerInfo> brokers =
+        context.probe.listBrokers(broker -> !plan.silencesBroker(broker.getBrokerId()));
     Map<Integer, Long> startBytes = context.probe.readMetric(brokers, WRITTEN_BYTES_METRIC);
     plan.sleepUntil(endMillis);
     Map<Integer, Long> bytes = context.probe.readMetric(brokers, WRITTEN_BYTES_METRIC);

@@ -1,6 +1,7 @@
 package io.seglog.systemtests.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.seglog.cli.output.Terminal;
 import java.io.ByteArrayOutputStream;
@@ -27,9 +28,27 @@ class ScenarioCommandTest {
       "--brokers 6 --shards 4 -w topics=40 -w ranges=3 --rate 200 --creations 20 --clients 20"
           + " --churn 3 --warm-up 100ms --baseline 1s --fault-duration 3s --ignore-misses --output";
 
+  @TempDir Path outputDirectory;
+
   @Test
-  void keepsGuaranteesInEachScenario(@TempDir Path outputDirectory) {
-    var arguments = new ArrayList<>(SCENARIO_NAMES);
+  void keepsGuaranteesInEachScenario() {
+    assertThat(runScenarios(SCENARIO_NAMES))
+        .containsPattern("topics created +20 ")
+        .containsPattern("clients refreshed +20 ");
+  }
+
+  @Test
+  void cutsOffDatacenterInNamespaces() {
+    assumeTrue(NamespaceNetwork.isSupported(), "the system allows no network namespace");
+
+    assertThat(runScenarios(List.of("datacenter-loss", "datacenter-and-broker-loss")))
+        .containsPattern("silenced brokers that answered +0 ")
+        .containsPattern("replication_recoveries +[1-9]");
+  }
+
+  /** Requires that no guarantee is violated and that each plot exists, and returns the report. */
+  private String runScenarios(List<String> names) {
+    var arguments = new ArrayList<>(names);
     arguments.addAll(List.of(SMALL_RUN_OPTIONS.split(" ")));
     arguments.add(outputDirectory.toString());
     var output = new ByteArrayOutputStream();
@@ -39,12 +58,11 @@ class ScenarioCommandTest {
             new Terminal(InputStream.nullInputStream(), output, System.err),
             arguments.toArray(String[]::new));
 
-    assertThat(exitStatus).as(output.toString(StandardCharsets.UTF_8)).isZero();
-    assertThat(output.toString(StandardCharsets.UTF_8))
-        .containsPattern("topics created +20 ")
-        .containsPattern("clients refreshed +20 ");
-    assertThat(SCENARIO_NAMES)
+    String report = output.toString(StandardCharsets.UTF_8);
+    assertThat(exitStatus).as(report).isZero();
+    assertThat(names)
         .allSatisfy(name ->
             assertThat(outputDirectory.resolve(name + ".svg")).content().contains("append p99"));
+    return report;
   }
 }
