@@ -1,0 +1,29 @@
+package io.seglog.metadata;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.TransactionParticipant;
+import java.util.function.Consumer;
+
+/** How a participant learns the outcomes of its open transactions. Confined to one event loop. */
+public interface TransactionResolver {
+  /**
+   * Asks the coordinator to send the outcome to this loop. It is a hint: it may be lost, may be
+   * repeated, and nothing waits for it.
+   */
+  void registerParticipant(TransactionParticipant participant);
+
+  /**
+   * Reads the outcome from the transactional id's register, linearizably. If the transaction is
+   * open and {@code ageMillis} exceeds its timeout, this fences the producer and reports the abort.
+   * A number that has not been issued yet is reported as aborted.
+   *
+   * <p>{@code callback} runs exactly once, never inline, and within a few seconds. Every failure is
+   * temporary.
+   *
+   * @param ageMillis the time since the participant opened the transaction, or a lower bound
+   */
+  void resolveOutcome(
+      TransactionKey transaction, long ageMillis, Consumer<Result<TransactionOutcome>> callback);
+}
