@@ -84,3 +84,19 @@ In seed 3010150, a data center lost power for 1.13 s, the cluster reported no pr
 then stalled lookups for 12 s. A shard leader counts a voter as reachable for 1.2 s after its last message, in that message's recovery state, so
 the restarted voters looked current although they could not vote yet. A shorter window would only move the gap. A report now counts the voters that
 answered its own ReadIndex round, and waits up to 630 ms for the others.
+
+## Two silent voters are replaced early
+
+Two thirds of the five-voter shards have two voters in any one data center. Until their replacement after 30 s, one more failure among the three others ended the quorum,
+and with it the recovery of every range of that shard whose leader had failed. With 21 brokers, that is about one shard in seven (calculated).
+
+| Option | Verdict |
+|---|---|
+| Nine voters, three per data center | Not built. Every commit would cost twice the messages, for a rare event. |
+| Remove both silent voters, which leaves three | Not built. It needs no transfer, but a commit then has two copies, possibly in one data center, and the return costs two snapshots. |
+| Start the existing replacement after a fifteenth of the delay, if gossip also suspects both | Chosen. A commit keeps three copies, and the resulting 2+2+1 voters need no change at the return. It costs one snapshot per shard. |
+
+`DatacenterOutageTest` pauses one more broker 6 s into an outage. Without the rule, creations stalled with 6 and with 12 brokers. A window remains: the 2 s and the transfer.
+
+The first version had a fixed 2.1 s. Nine tests of shard recovery failed, because they keep two voters stale by a long replacement delay, and so would an operator who
+sets one. The delay became a fraction of that setting, and their fixture's value rose 15 times, so that they still get 90 s.

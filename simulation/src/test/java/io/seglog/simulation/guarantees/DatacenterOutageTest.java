@@ -48,6 +48,26 @@ class DatacenterOutageTest {
     fixture.appendRecords(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 12})
+  void everyShardToleratesAnotherFailureSixSecondsIntoOutage(int brokerCount) {
+    var largeFixture = new ClusterFixture(brokerCount, 8, settings -> settings);
+    List<SimulatedBroker> brokers = largeFixture.cluster.getBrokers();
+    ClusterFixture.setPaused(
+        largeFixture.cluster.listNeighbors(brokers.get(2), List.of(BrokerSettings.DATACENTER)),
+        true);
+    largeFixture.runSeconds(6);
+
+    ClusterFixture.setPaused(List.of(brokers.get(1)), true);
+    long startNanos = largeFixture.simulator.getNanoTime();
+    for (int index = 0; index < 40; index++) {
+      largeFixture.createTopic("during-" + index);
+    }
+
+    assertThat(Duration.ofNanos(largeFixture.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(10));
+  }
+
   /** A second outage is safe only once the restarted voters of the first one count again. */
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 1100})

@@ -99,7 +99,8 @@ final class RecoveryFixture {
             .withValue(CompactionSettings.PRODUCER_DELAY, "0s")
             .withValue(HostingSettings.MIN_COMPACTION_BYTES, "8KiB")
             .withValue(MaintenanceSettings.RECONCILE_INTERVAL, "20s")
-            .withValue(HostingSettings.REPLACEMENT_DELAY, "90s");
+            // Two silent voters are replaced after 90 s.
+            .withValue(HostingSettings.REPLACEMENT_DELAY, "1350s");
     cluster = new SimulatedCluster(simulator, new ClusterProfile(brokerCount, 3, 2, 1, settings));
     IntStream.range(0, brokerCount).forEach(_ -> cluster.addBroker());
     cluster.getOperator().initializeCluster();

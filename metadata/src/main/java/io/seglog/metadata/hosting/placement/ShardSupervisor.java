@@ -6,6 +6,7 @@ import io.seglog.membership.ShardMap;
 import io.seglog.membership.placement.FailureDomains;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.MemberId;
@@ -26,6 +27,9 @@ import java.util.random.RandomGenerator;
  * at once. Moves that only improve the balance are limited to one per interval and broker.
  */
 public final class ShardSupervisor {
+  /** Shortens the replacement delay while one more failure would end the quorum. */
+  private static final int URGENT_DELAY_DIVISOR = 15;
+
   private final Membership membership;
   private final ShardMap shardMap;
 
@@ -151,9 +155,12 @@ public final class ShardSupervisor {
   private List<MemberId> findLeavingMembers(LedShard shard, long tick) {
     List<MemberId> leavingMembers = new ArrayList<>();
     List<MemberId> silentVoters = new ArrayList<>();
+    List<MemberId> urgentVoters = listUrgentVoters(shard);
     for (MemberId member : Configurations.listMembers(shard.configuration())) {
       Member broker = membership.findMember(member.getBrokerId());
-      boolean isUnhealthy = shard.leader().getUnhealthyTicks(member) >= replacementDelayTicks;
+      boolean isUnhealthy =
+          shard.leader().getUnhealthyTicks(member) >= replacementDelayTicks
+              || urgentVoters.contains(member);
       boolean isLost = membership.isLost(ShardPlacement.toBrokerIdentity(member));
       if (isUnhealthy && !isLost && broker != null && broker.acceptsSegments()) {
         exclusionEndTicks.put(broker.identity(), tick + replacementDelayTicks);
@@ -172,6 +179,26 @@ public final class ShardSupervisor {
       findRetainedVoter(shard, leavingMembers, silentVoters).ifPresent(leavingMembers::remove);
     }
     return leavingMembers;
+  }
+
+  /**
+   * Returns the silent voters if there are several, as in a data center outage. Gossip must agree,
+   * so that a leader's own overload or cut link moves nothing.
+   */
+  private List<MemberId> listUrgentVoters(LedShard shard) {
+    List<MemberId> silentVoters =
+        shard.configuration().getVotersList().stream()
+            .filter(voter ->
+                shard.leader().getUnhealthyTicks(voter)
+                    >= replacementDelayTicks / URGENT_DELAY_DIVISOR)
+            .filter(voter -> !shard.leader().isCaughtUp(voter) && isSuspected(voter))
+            .toList();
+    return silentVoters.size() > 1 ? silentVoters : List.of();
+  }
+
+  private boolean isSuspected(MemberId member) {
+    Member broker = membership.findMember(member.getBrokerId());
+    return broker != null && broker.liveness() != Liveness.ALIVE;
   }
 
   /**
