@@ -42,6 +42,11 @@ public interface EventLoop extends Executor {
     return new RepeatingTimer(this, delayNanos, task);
   }
 
+  /** Returns this loop's recent load. Call this on this loop; it costs about a clock read. */
+  default LoopLoad getLoad() {
+    return LoopLoad.IDLE;
+  }
+
   /** Returns a thread-safe callback that passes its argument to {@code callback} on this loop. */
   default <T> Consumer<T> bindCallback(Consumer<T> callback) {
     return value -> execute(() -> callback.accept(value));

@@ -4,6 +4,8 @@ import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.LoadMeter;
+import io.seglog.runtime.LoopLoad;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -16,10 +18,13 @@ final class NettyEventLoop implements EventLoop {
   private final IoEventLoop ioLoop;
   private final SystemHost host;
   private final long gridOriginNanos = System.nanoTime();
+  private final SchedulerStatistics statistics = new SchedulerStatistics();
+  private final LoadMeter loadMeter = new LoadMeter(System::nanoTime, statistics::readTimes);
 
   NettyEventLoop(ThreadFactory threadFactory, SystemHost host) {
+    ThreadFactory measuringFactory = loop -> threadFactory.newThread(() -> runMeasured(loop));
     ioLoop =
-        new MultiThreadIoEventLoopGroup(1, threadFactory, Transport.createIoHandlerFactory())
+        new MultiThreadIoEventLoopGroup(1, measuringFactory, Transport.createIoHandlerFactory())
             .next();
     this.host = host;
   }
@@ -48,6 +53,20 @@ final class NettyEventLoop implements EventLoop {
         Math.floorMod(System.nanoTime() - gridOriginNanos + TICK_GRID_NANOS / 2, TICK_GRID_NANOS)
             - TICK_GRID_NANOS / 2;
     return schedule(delayNanos - sinceGridNanos, task);
+  }
+
+  @Override
+  public LoopLoad getLoad() {
+    return loadMeter.getLoad();
+  }
+
+  private void runMeasured(Runnable loop) {
+    statistics.openFile();
+    try {
+      loop.run();
+    } finally {
+      statistics.closeFile();
+    }
   }
 
   IoEventLoop getIoLoop() {

@@ -2,6 +2,9 @@ package io.seglog.runtime.simulated;
 
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.LoadMeter;
+import io.seglog.runtime.LoopLoad;
+import io.seglog.runtime.ThreadTimes;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.random.RandomGenerator;
@@ -21,10 +24,19 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
   private static final int MAX_NEW_TASKS_PER_ITERATION = 16;
 
   private final Queue<Runnable> networkEvents = new ArrayDeque<>();
+  private final LoadMeter loadMeter;
   private boolean isRunScheduled;
 
   SimulatedEventLoop(Simulator simulator, SimulatedProcess process, String name) {
     super(simulator, process, name);
+    loadMeter =
+        new LoadMeter(
+            simulator::getNanoTime, () -> new ThreadTimes(getCpuNanos(), getRunQueueNanos()));
+  }
+
+  @Override
+  public LoopLoad getLoad() {
+    return loadMeter.getLoad();
   }
 
   @Override
