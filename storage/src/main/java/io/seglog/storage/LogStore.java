@@ -14,6 +14,7 @@ import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
+import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.log.DiskPacer;
 import io.seglog.storage.log.LogIndexer;
 import io.seglog.storage.log.PageAllocator;
@@ -47,6 +48,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   final TailCache cache;
   final SharedLog log;
   final ReadScheduler reads;
+  final BatchRun appendedRun = new BatchRun();
   private final Inventory inventory;
   private final DiskWorker maintenanceWorker;
   private final LogIndexer indexer;

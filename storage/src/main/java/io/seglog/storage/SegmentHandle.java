@@ -6,6 +6,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.inventory.Replica;
+import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.log.TailCache;
 import io.seglog.storage.read.ReadScheduler;
 import java.util.function.Consumer;
@@ -24,7 +25,6 @@ final class SegmentHandle implements StoredSegment {
   private long readAddress = TailCache.NO_ADDRESS;
 
   private int batchCount;
-  private int lastChunkIndex;
 
   /** No batch before this offset is cached, which saves catch-up reads a search of the cache. */
   private long evictedEndOffset;
@@ -65,7 +65,9 @@ final class SegmentHandle implements StoredSegment {
       // The batch is not stored, so its write sequence must never become durable.
       return Long.MAX_VALUE;
     }
-    if (batch.getBaseOffset() != replica.endOffset || batch.getOffsetCount() <= 0) {
+    BatchRun run = store.appendedRun;
+    run.describeBatch(batch, TailCache.NO_ADDRESS);
+    if (run.baseOffset != replica.endOffset || run.endOffset <= run.baseOffset) {
       throw new AssertionError(
           "segmentId=%s: a batch with baseOffset=%d and offsetCount=%d cannot follow endOffset=%d"
               .formatted(
@@ -81,8 +83,8 @@ final class SegmentHandle implements StoredSegment {
     if (hasSkipLink) {
       lastSkipAddress = lastAddress;
     }
-    lastChunkIndex = store.log.appendBatch(replica, lastChunkIndex, batch, lastAddress);
-    return store.log.getLastSequence();
+    run.address = lastAddress;
+    return store.log.appendBatch(replica, run);
   }
 
   @Override

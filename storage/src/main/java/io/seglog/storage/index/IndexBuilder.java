@@ -2,13 +2,15 @@ package io.seglog.storage.index;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.seglog.storage.format.Frame;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * the garbage collector nothing. The chunks are linked into extents when the index is next used.
  */
 public final class IndexBuilder implements FileIndex, AutoCloseable {
+  /** Size of an entry of {@link #writeCacheTables}: i64 address, i32 size, i32 record count. */
+  public static final int CACHE_ENTRY_BYTES = 16;
+
   // An entry starts with the fields of a ChunkTable entry.
   private static final int PAYLOAD_SIZE_INDEX = 4;
   private static final int RECORD_COUNT_INDEX = 8;
@@ -45,7 +50,6 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     int sizeBytes;
     int chunkCount;
     int lastChunkIndex;
-    long cacheAddress;
 
     OpenExtent(int number, long segmentNumber, long baseOffset, @Nullable OpenExtent previous) {
       this.number = number;
@@ -73,16 +77,19 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     }
   }
 
-  private final Map<Long, OpenExtent> lastExtents = new HashMap<>();
+  private final LongObjectMap<OpenExtent> lastExtents = new LongObjectHashMap<>();
 
-  private final List<OpenExtent> extentsByNumber = new ArrayList<>();
   private final ByteBufAllocator allocator;
 
   /** Chunks in file order. Each of the linked ones has the previous chunk of its extent. */
   private final List<ByteBuf> blocks = new ArrayList<>();
 
+  /** Views of {@link #blocks} in the native byte order. */
+  private final List<ByteBuffer> views = new ArrayList<>();
+
   private int chunkCount;
   private int linkedChunkCount;
+  private int extentCount;
 
   public IndexBuilder(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -95,13 +102,20 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
 
   /** Also remembers where the tail cache has the first batch of the chunk. */
   public synchronized void addChunk(Frame.Chunk chunk, long cacheAddress) {
-    if (chunkCount++ % CHUNKS_PER_BLOCK == 0) {
-      blocks.add(allocator.buffer(CHUNKS_PER_BLOCK * ENTRY_BYTES));
+    int index = getEntryIndex(chunkCount++);
+    if (index == 0) {
+      int sizeBytes = CHUNKS_PER_BLOCK * ENTRY_BYTES;
+      blocks.add(allocator.buffer(sizeBytes));
+      views.add(blocks.getLast().nioBuffer(0, sizeBytes).slice().order(ByteOrder.nativeOrder()));
     }
-    ByteBuf block = blocks.getLast();
-    block.writeInt(chunk.position()).writeInt(chunk.payloadBytes()).writeInt(chunk.recordCount());
-    block.writeInt(0).writeLong(chunk.segmentNumber());
-    block.writeLong(chunk.baseOffset()).writeLong(chunk.maxTimestamp()).writeLong(cacheAddress);
+    ByteBuffer block = views.getLast();
+    block.putInt(index, chunk.position());
+    block.putInt(index + PAYLOAD_SIZE_INDEX, chunk.payloadBytes());
+    block.putInt(index + RECORD_COUNT_INDEX, chunk.recordCount());
+    block.putLong(index + SEGMENT_NUMBER_INDEX, chunk.segmentNumber());
+    block.putLong(index + BASE_OFFSET_INDEX, chunk.baseOffset());
+    block.putLong(index + TIMESTAMP_INDEX, chunk.maxTimestamp());
+    block.putLong(index + CACHE_ADDRESS_INDEX, cacheAddress);
   }
 
   @Override
@@ -109,11 +123,6 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     linkChunks();
     return collectExtents(
         lastExtents.values().stream().filter(extent -> filter.test(extent.segmentNumber)).toList());
-  }
-
-  /** Returns the address that was added with the first chunk of {@code extent}. */
-  public synchronized long getCacheAddress(Extent extent) {
-    return extentsByNumber.get(getField(extent.tablePosition(), EXTENT_NUMBER_INDEX)).cacheAddress;
   }
 
   @Override
@@ -139,11 +148,7 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
    * file order, because following their links would wait for a cache miss at each.
    */
   synchronized void writeTables(List<Extent> extents, int[] tableIndexes, ByteBuffer destination) {
-    int[] indexesByExtentNumber = new int[extents.size()];
-    for (int i = 0; i < extents.size(); i++) {
-      indexesByExtentNumber[getField(extents.get(i).tablePosition(), EXTENT_NUMBER_INDEX)] =
-          tableIndexes[i];
-    }
+    int[] indexesByExtentNumber = mapByExtentNumber(extents, tableIndexes);
     for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
       copyEntry(
           chunkIndex,
@@ -152,21 +157,58 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     }
   }
 
+  /** Like {@link #writeTables}, for any of the extents, and with entries that locate the cache. */
+  public synchronized void writeCacheTables(
+      List<Extent> extents, int[] tableIndexes, ByteBuffer destination) {
+    int[] indexesByExtentNumber = mapByExtentNumber(extents, tableIndexes);
+    for (int chunkIndex = 0; chunkIndex < chunkCount; chunkIndex++) {
+      ByteBuffer block = getBlock(chunkIndex);
+      int index = getEntryIndex(chunkIndex);
+      int tableIndex = indexesByExtentNumber[block.getInt(index + EXTENT_NUMBER_INDEX)];
+      if (tableIndex >= 0) {
+        int entryIndex = tableIndex + block.getInt(index + ENTRY_NUMBER_INDEX) * CACHE_ENTRY_BYTES;
+        destination
+            .putLong(entryIndex, block.getLong(index + CACHE_ADDRESS_INDEX))
+            .putInt(entryIndex + Long.BYTES, block.getInt(index + PAYLOAD_SIZE_INDEX))
+            .putInt(
+                entryIndex + Long.BYTES + Integer.BYTES, block.getInt(index + RECORD_COUNT_INDEX));
+      }
+    }
+  }
+
   /** Frees the memory, and leaves the index empty. */
   @Override
   public synchronized void close() {
     blocks.forEach(ByteBuf::release);
     blocks.clear();
+    views.clear();
     lastExtents.clear();
-    extentsByNumber.clear();
+    extentCount = 0;
     chunkCount = 0;
     linkedChunkCount = 0;
   }
 
+  /** Returns the table index of each extent, or -1 if it is not in {@code extents}. */
+  private int[] mapByExtentNumber(List<Extent> extents, int[] tableIndexes) {
+    int[] indexesByExtentNumber = new int[extentCount];
+    Arrays.fill(indexesByExtentNumber, -1);
+    for (int i = 0; i < extents.size(); i++) {
+      indexesByExtentNumber[getField(extents.get(i).tablePosition(), EXTENT_NUMBER_INDEX)] =
+          tableIndexes[i];
+    }
+    return indexesByExtentNumber;
+  }
+
+  private ByteBuffer getBlock(int chunkIndex) {
+    return views.get(chunkIndex / CHUNKS_PER_BLOCK);
+  }
+
+  private static int getEntryIndex(int chunkIndex) {
+    return chunkIndex % CHUNKS_PER_BLOCK * ENTRY_BYTES;
+  }
+
   private int getField(int chunkIndex, int fieldIndex) {
-    return blocks
-        .get(chunkIndex / CHUNKS_PER_BLOCK)
-        .getInt(chunkIndex % CHUNKS_PER_BLOCK * ENTRY_BYTES + fieldIndex);
+    return getBlock(chunkIndex).getInt(getEntryIndex(chunkIndex) + fieldIndex);
   }
 
   private void copyEntry(int chunkIndex, ByteBuffer destination, int tableIndex) {
@@ -178,26 +220,24 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
 
   private void linkChunks() {
     for (; linkedChunkCount < chunkCount; linkedChunkCount++) {
-      ByteBuf block = blocks.get(linkedChunkCount / CHUNKS_PER_BLOCK);
-      int index = linkedChunkCount % CHUNKS_PER_BLOCK * ENTRY_BYTES;
+      ByteBuffer block = getBlock(linkedChunkCount);
+      int index = getEntryIndex(linkedChunkCount);
       long segmentNumber = block.getLong(index + SEGMENT_NUMBER_INDEX);
       long baseOffset = block.getLong(index + BASE_OFFSET_INDEX);
       int payloadBytes = block.getInt(index + PAYLOAD_SIZE_INDEX);
       int recordCount = block.getInt(index + RECORD_COUNT_INDEX);
       OpenExtent extent = lastExtents.get(segmentNumber);
       if (extent == null || !extent.canAppend(baseOffset, payloadBytes, recordCount)) {
-        extent = new OpenExtent(extentsByNumber.size(), segmentNumber, baseOffset, extent);
-        extent.cacheAddress = block.getLong(index + CACHE_ADDRESS_INDEX);
-        extentsByNumber.add(extent);
+        extent = new OpenExtent(extentCount++, segmentNumber, baseOffset, extent);
         lastExtents.put(segmentNumber, extent);
       }
-      block.setInt(index + PREVIOUS_CHUNK_INDEX, extent.lastChunkIndex);
+      block.putInt(index + PREVIOUS_CHUNK_INDEX, extent.lastChunkIndex);
       extent.lastChunkIndex = linkedChunkCount;
       extent.recordCount += recordCount;
       extent.sizeBytes += payloadBytes;
       extent.maxTimestamp = Math.max(extent.maxTimestamp, block.getLong(index + TIMESTAMP_INDEX));
-      block.setInt(index + EXTENT_NUMBER_INDEX, extent.number);
-      block.setInt(index + ENTRY_NUMBER_INDEX, extent.chunkCount++);
+      block.putInt(index + EXTENT_NUMBER_INDEX, extent.number);
+      block.putInt(index + ENTRY_NUMBER_INDEX, extent.chunkCount++);
     }
   }
 

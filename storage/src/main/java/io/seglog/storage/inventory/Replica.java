@@ -30,6 +30,9 @@ public final class Replica {
   public boolean damaged;
   public boolean deleted;
 
+  /** The log's chunk that took the last batch of this process, or -1. */
+  public long lastChunkNumber = -1;
+
   /** Whether the next checkpoint must store the replica. */
   boolean changed;
 

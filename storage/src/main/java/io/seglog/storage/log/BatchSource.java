@@ -1,16 +1,9 @@
 package io.seglog.storage.log;
 
-import io.seglog.protocol.BatchView;
 import java.nio.ByteBuffer;
 
 /** Memory that holds batches until a frame is written. The batches of a segment form a sequence. */
 public interface BatchSource {
   /** Copies {@code sizeBytes} of one segment's batches, starting at {@code address}. */
   void copyBatches(long address, int sizeBytes, ByteBuffer destination, int destinationIndex);
-
-  /**
-   * Points {@code batch} at {@code address}. Returns the address of the segment's next batch, which
-   * is undefined after its last one.
-   */
-  long wrapBatch(long address, BatchView batch);
 }

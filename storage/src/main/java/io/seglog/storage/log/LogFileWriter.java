@@ -31,7 +31,7 @@ final class LogFileWriter implements Closeable {
     }
     frame.writeFrame(Objects.requireNonNull(file), logFile.file, position, buffer);
     context.metrics().writtenBytes.add(frame.getSizeBytes());
-    if (frame.getPayloadBytes() > context.limits().cacheBytes()) {
+    if (frame.getChunks().getPayloadBytes() > context.limits().cacheBytes()) {
       // One oversized batch must not raise the memory use of a small broker permanently.
       buffer.close();
     }

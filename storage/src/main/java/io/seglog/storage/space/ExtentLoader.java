@@ -9,7 +9,7 @@ import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.IndexFile;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
-import io.seglog.storage.log.BatchSource;
+import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.read.ChunkReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -23,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads extents from their data files into one buffer, in short steps on a worker. */
-final class ExtentLoader implements BatchSource {
+final class ExtentLoader implements SortSource {
   private static final int READ_STEP_BYTES = 1 << 20;
 
   /** The segments that had unreadable chunks. Such a chunk is loaded with the base offset -1. */
@@ -35,6 +35,7 @@ final class ExtentLoader implements BatchSource {
   private final SequencedMap<DataFile, List<SourceExtent>> unreadExtents = new LinkedHashMap<>();
   private final ByteBuffer batches;
   private final ByteBuf batchesView;
+  private final BatchView batch = new BatchView();
   private @Nullable ChunkReader reader;
 
   /** Assigns consecutive addresses in {@code sortBuffer} to {@code extents}. */
@@ -82,9 +83,10 @@ final class ExtentLoader implements BatchSource {
   }
 
   @Override
-  public long wrapBatch(long address, BatchView batch) {
-    batch.wrapBuffer(batchesView, (int) address);
-    return address + batch.getSizeBytes();
+  public void readNextRun(SourceExtent source, BatchRun run) {
+    batch.wrapBuffer(batchesView, (int) source.address);
+    run.describeBatch(batch, source.address);
+    source.address += run.sizeBytes;
   }
 
   private ChunkReader createReader(DataFile file, List<SourceExtent> extents, IndexFile index)

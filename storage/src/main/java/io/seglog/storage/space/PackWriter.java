@@ -1,6 +1,5 @@
 package io.seglog.storage.space;
 
-import io.seglog.protocol.BatchView;
 import io.seglog.runtime.disk.Disk.OpenOption;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
@@ -14,7 +13,9 @@ import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
+import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.log.BatchSource;
+import io.seglog.storage.log.FrameChunks;
 import io.seglog.storage.log.PendingFrame;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -42,14 +43,17 @@ final class PackWriter {
   private final AlignedBuffer sortBuffer;
   private final AlignedBuffer transferBuffer;
   private final Deque<SourceExtent> unwrittenExtents = new ArrayDeque<>();
-  private final BatchView batch = new BatchView();
+  private final BatchRun run = new BatchRun();
+  private final FrameChunks chunks = new FrameChunks();
   private @Nullable ExtentLoader loader;
-  private @Nullable BatchSource batchSource;
+  private @Nullable SortSource batchSource;
+  private @Nullable DiskFile output;
 
   /** The bytes of the first unwritten extent that were already taken. */
   private int takenBytes;
 
   private long writtenEndOffset;
+  private long lastChunkNumber = FrameChunks.NO_CHUNK;
 
   PackWriter(
       StoreContext context,
@@ -74,11 +78,9 @@ final class PackWriter {
   void planPack(@Nullable BatchSource cachedPages) throws IOException {
     IndexFiles indexes = inventory.files.indexes;
     List<SourceExtent> extents = new ArrayList<>();
-    boolean cached = cachedPages != null;
-    for (DataFile file : sources) {
-      cached = cached && indexes.queryIndex(file, index -> addCachedExtents(file, index, extents));
-    }
-    if (!cached) {
+    CachedChunks cachedChunks =
+        cachedPages == null ? null : listCachedExtents(cachedPages, extents);
+    if (cachedChunks == null) {
       extents.clear();
       for (DataFile file : sources) {
         indexes.finishIndex(file);
@@ -87,8 +89,8 @@ final class PackWriter {
     }
     SourceExtent.sortExtents(extents);
     unwrittenExtents.addAll(extents);
-    if (cached) {
-      batchSource = cachedPages;
+    if (cachedChunks != null) {
+      batchSource = cachedChunks;
     } else {
       loader = new ExtentLoader(context, indexes, extents, sortBuffer, transferBuffer);
       batchSource = loader;
@@ -123,17 +125,37 @@ final class PackWriter {
     directory.syncEntries();
   }
 
-  /** Returns false if the index was written meanwhile, which drops its cache addresses. */
-  private boolean addCachedExtents(DataFile file, FileIndex index, List<SourceExtent> extents)
+  /** Closes the partial pack file, if it is open. */
+  void closeOutput() throws IOException {
+    DiskFile file = output;
+    output = null;
+    if (file != null) {
+      file.close();
+    }
+  }
+
+  /** Returns null if an index was written meanwhile, which drops its cache addresses. */
+  private @Nullable CachedChunks listCachedExtents(BatchSource pages, List<SourceExtent> extents)
       throws IOException {
-    if (!(index instanceof IndexBuilder builder)) {
-      return false;
+    var cachedChunks = new CachedChunks(pages, sources, sortBuffer);
+    for (DataFile file : sources) {
+      boolean cached =
+          inventory.files.indexes.queryIndex(
+              file,
+              index -> {
+                if (!(index instanceof IndexBuilder builder)) {
+                  return false;
+                }
+                List<SourceExtent> liveExtents = listLiveExtents(file, builder);
+                cachedChunks.addExtents(builder, liveExtents);
+                extents.addAll(liveExtents);
+                return true;
+              });
+      if (!cached) {
+        return null;
+      }
     }
-    for (SourceExtent source : listLiveExtents(file, builder)) {
-      source.address = builder.getCacheAddress(source.extent);
-      extents.add(source);
-    }
-    return true;
+    return cachedChunks;
   }
 
   private List<SourceExtent> listLiveExtents(DataFile file, FileIndex index) throws IOException {
@@ -148,48 +170,45 @@ final class PackWriter {
   }
 
   private boolean writeNextFrame() throws IOException {
-    try (DiskFile file =
-        context
-            .directory()
-            .openFile(
-                packFile.name.number(),
-                FileType.PARTIAL_PACK,
-                OpenOption.CREATE,
-                OpenOption.DIRECT,
-                // Aborting the pass frees this file's space for the log.
-                OpenOption.FAIL_IF_FULL)) {
-      if (!unwrittenExtents.isEmpty()) {
-        PendingFrame frame = collectFrame(Objects.requireNonNull(batchSource));
-        frame.writeFrame(file, packFile, packFile.sizeBytes, transferBuffer);
-        packFile.sizeBytes += frame.getSizeBytes();
-        context.metrics().writtenBytes.add(frame.getSizeBytes());
-      }
-      if (!unwrittenExtents.isEmpty()) {
-        return false;
-      }
-      file.sync();
+    if (output == null) {
+      output =
+          context
+              .directory()
+              .openFile(
+                  packFile.name.number(),
+                  FileType.PARTIAL_PACK,
+                  OpenOption.CREATE,
+                  OpenOption.DIRECT,
+                  // Aborting the pass frees this file's space for the log.
+                  OpenOption.FAIL_IF_FULL);
     }
+    if (!unwrittenExtents.isEmpty()) {
+      PendingFrame frame = collectFrame(Objects.requireNonNull(batchSource));
+      frame.writeFrame(output, packFile, packFile.sizeBytes, transferBuffer);
+      packFile.sizeBytes += frame.getSizeBytes();
+      context.metrics().writtenBytes.add(frame.getSizeBytes());
+    }
+    if (!unwrittenExtents.isEmpty()) {
+      return false;
+    }
+    output.sync();
+    closeOutput();
     packFile.usage = DataFile.Usage.fromExtents(packFile.getIndexBuilder().listExtents(_ -> true));
     inventory.files.indexes.finishIndex(packFile, OpenOption.FAIL_IF_FULL);
     return true;
   }
 
-  private PendingFrame collectFrame(BatchSource source) {
-    var frame = new PendingFrame(0);
-    int chunkIndex = PendingFrame.NO_CHUNK;
-    while (!unwrittenExtents.isEmpty() && frame.getPayloadBytes() < FRAME_BYTES) {
+  private PendingFrame collectFrame(SortSource source) {
+    var frame = new PendingFrame(0, chunks.resetAfter(chunks));
+    while (!unwrittenExtents.isEmpty() && chunks.getPayloadBytes() < FRAME_BYTES) {
       SourceExtent entry = unwrittenExtents.element();
-      long address = entry.address;
-      entry.address = source.wrapBatch(address, batch);
+      source.readNextRun(entry, run);
       // Skips a damaged chunk, and the duplicates that pack files of format version 1 can hold.
-      if (batch.getBaseOffset() >= writtenEndOffset) {
-        chunkIndex = frame.addBatch(entry.extent.segmentNumber(), 0, chunkIndex, batch, address);
-        writtenEndOffset = batch.getEndOffset();
-      } else {
-        // The batches of a chunk must be consecutive in the source.
-        chunkIndex = PendingFrame.NO_CHUNK;
+      if (run.baseOffset >= writtenEndOffset) {
+        lastChunkNumber = chunks.addRun(entry.extent.segmentNumber(), 0, lastChunkNumber, run);
+        writtenEndOffset = run.endOffset;
       }
-      takenBytes += batch.getSizeBytes();
+      takenBytes += run.sizeBytes;
       if (takenBytes == entry.extent.sizeBytes()) {
         finishExtent();
       }
@@ -204,6 +223,7 @@ final class PackWriter {
     SourceExtent next = unwrittenExtents.peek();
     if (next != null && next.extent.segmentNumber() != segmentNumber) {
       writtenEndOffset = 0;
+      lastChunkNumber = FrameChunks.NO_CHUNK;
     }
   }
 }

@@ -13,8 +13,11 @@ final class SourceExtent {
   final DataFile file;
   final Extent extent;
 
-  /** The location of its first batch in the {@link BatchSource} of the pass. */
+  /** Locates its first unread batch in the {@link SortSource} of the pass. */
   long address;
+
+  /** The base offset of that batch, if the source is the cache. */
+  long nextOffset;
 
   private final TopicId topicId;
   private int sizeClass;
@@ -23,6 +26,7 @@ final class SourceExtent {
     this.file = file;
     this.extent = extent;
     this.topicId = topicId;
+    nextOffset = extent.baseOffset();
   }
 
   /**
