@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  * The grants and quotas of an access file.
  *
  * <pre>
- * allow PRINCIPAL PERMISSION[,PERMISSION...] (topic NAME[*] | group NAME[*] | cluster)
+ * allow PRINCIPAL PERMISSION[,PERMISSION...] ((topic | group | transactional-id) NAME[*] | cluster)
  * quota PRINCIPAL KEY=VALUE...
  * </pre>
  */
@@ -108,7 +108,8 @@ public final class AccessRules {
       String principal, String permissionList, ResourceKind kind, List<String> names) {
     if (names.size() != (kind == ResourceKind.CLUSTER ? 0 : 1)) {
       throw new IllegalArgumentException(
-          "a rule must end with \"topic NAME\", \"group NAME\" or \"cluster\"");
+          "a rule must end with \"topic NAME\", \"group NAME\", \"transactional-id NAME\" or"
+              + " \"cluster\"");
     }
     String pattern = names.isEmpty() ? WILDCARD : names.getFirst();
     SettingsFile.requireVisibleText(pattern);

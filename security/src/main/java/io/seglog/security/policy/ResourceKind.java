@@ -7,11 +7,12 @@ import java.util.Locale;
 public enum ResourceKind {
   TOPIC,
   GROUP,
-  CLUSTER;
+  CLUSTER,
+  TRANSACTIONAL_ID;
 
   @Override
   public String toString() {
-    return name().toLowerCase(Locale.ROOT);
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
   List<Permission> listPermissions() {
@@ -19,6 +20,7 @@ public enum ResourceKind {
       case TOPIC -> List.of(Permission.values());
       case GROUP -> List.of(Permission.DESCRIBE, Permission.READ, Permission.DELETE);
       case CLUSTER -> List.of(Permission.DESCRIBE, Permission.ALTER);
+      case TRANSACTIONAL_ID -> List.of(Permission.DESCRIBE, Permission.WRITE);
     };
   }
 }
