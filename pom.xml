@@ -26,6 +26,7 @@
     <module>replication</module>
     <module>security</module>
     <module>groups</module>
+    <module>transactions</module>
     <module>kafka</module>
     <module>server</module>
     <module>loadgen</module>

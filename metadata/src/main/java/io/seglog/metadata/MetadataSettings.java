@@ -39,6 +39,20 @@ public final class MetadataSettings {
           "64MiB",
           "1KiB",
           "Memory for committed offsets beyond which a shard refuses additional ones.");
+  public static final Setting<Long> SHARD_MAX_REGISTER_BYTES =
+      Setting.ofBytes(
+          "metadata.shard.max.register.bytes",
+          "256MiB",
+          "1KiB",
+          "Memory for registers, such as transactional ids, beyond which a shard refuses them.");
+  public static final Setting<Integer> REGISTER_PRINCIPAL_PERCENT =
+      Setting.ofInteger(
+          "metadata.register.principal.percent",
+          25,
+          1,
+          100,
+          "Share of a shard's memory for registers beyond which a principal can create no"
+              + " transactional id.");
 
   public static final Setting<Long> REPAIR_GRACE_PERIOD =
       Setting.ofNanos(
@@ -65,7 +79,9 @@ public final class MetadataSettings {
           CACHE_BYTES,
           STATE_BYTES,
           SHARD_MAX_RANGES,
-          SHARD_MAX_OFFSET_BYTES);
+          SHARD_MAX_OFFSET_BYTES,
+          SHARD_MAX_REGISTER_BYTES,
+          REGISTER_PRINCIPAL_PERCENT);
 
   private MetadataSettings() {}
 }

@@ -16,6 +16,7 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.security.SecuritySettings;
 import io.seglog.security.oauth.OAuthSettings;
 import io.seglog.storage.StorageSettings;
+import io.seglog.transactions.TransactionSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class BrokerConfig {
               CompactionSettings.ALL,
               MetadataSettings.ALL,
               GroupSettings.ALL,
+              TransactionSettings.ALL,
               KafkaSettings.ALL,
               HostingSettings.ALL,
               MembershipSettings.ALL)

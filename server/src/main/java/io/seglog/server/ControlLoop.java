@@ -16,9 +16,10 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.server.listener.ClientGuard;
+import io.seglog.transactions.TransactionCoordinator;
 import java.io.IOException;
 
-/** The services of a broker's control loop: membership, metadata and consumer groups. */
+/** The services of a broker's control loop: membership, metadata, groups and transactions. */
 public record ControlLoop(
     Environment environment,
     RpcNode rpc,
@@ -28,7 +29,8 @@ public record ControlLoop(
     ShardRouter router,
     RegisterClient registers,
     TopicAdmin topicAdmin,
-    GroupService groups) {
+    GroupService groups,
+    TransactionCoordinator transactions) {
 
   static ControlLoop startServices(BrokerContext broker, Environment environment)
       throws IOException {
@@ -64,6 +66,7 @@ public record ControlLoop(
             broker.identity().getIncarnation(),
             /* loopIndex= */ 0);
     shardServer.setRegisterClient(registers);
+    var transactions = new TransactionCoordinator(rpc, registers, membership, settings);
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
     MetadataHandler.register(rpc, topicAdmin, ClientGuard::restrictAdmin, membership);
     var groups =
@@ -85,6 +88,7 @@ public record ControlLoop(
         router,
         registers,
         topicAdmin,
-        groups);
+        groups,
+        transactions);
   }
 }

@@ -36,6 +36,7 @@ class ArchitectureTest {
           "replication",
           "security",
           "groups",
+          "transactions",
           "kafka",
           "server",
           "loadgen",

@@ -2,12 +2,12 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.membership.Rendezvous;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
-import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -42,19 +42,7 @@ public record CoordinatorLocator(
     if (!isJoined.getAsBoolean()) {
       return Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the broker is joining the cluster");
     }
-    long groupHash = hashGroup(group);
-    Member coordinator = membership.getLocalMember();
-    long highestScore = Long.MIN_VALUE;
-    for (Member member : membership.listMembers()) {
-      // A broker that is stopping or draining has a negative score, so it wins only if all are.
-      long score =
-          computeScore(groupHash, member) * (member.state() == BrokerState.ACTIVE ? 1 : -1);
-      if (!member.isDead() && score > highestScore) {
-        coordinator = member;
-        highestScore = score;
-      }
-    }
-    return Result.ofValue(coordinator);
+    return Result.ofValue(Rendezvous.selectCoordinator(membership, hashGroup(group)));
   }
 
   /** Succeeds if this broker is the coordinator of {@code group}. */
@@ -75,19 +63,20 @@ public record CoordinatorLocator(
    */
   List<Member> listFormerCoordinators(String group, boolean includesNext) {
     long groupHash = hashGroup(group);
-    long localScore = computeScore(groupHash, membership.getLocalMember());
+    long localScore = Rendezvous.computeScore(groupHash, membership.getLocalMember());
     Comparator<Member> byScore =
-        Comparator.comparingLong(member -> computeScore(groupHash, member));
+        Comparator.comparingLong(member -> Rendezvous.computeScore(groupHash, member));
     List<Member> others =
         membership.listMembers().stream()
             .filter(member -> !member.isDead() && !isLocal(member))
             .toList();
     return Stream.concat(
             others.stream()
-                .filter(member -> computeScore(groupHash, member) > localScore)
+                .filter(member -> Rendezvous.computeScore(groupHash, member) > localScore)
                 .sorted(byScore),
             others.stream()
-                .filter(member -> includesNext && computeScore(groupHash, member) < localScore)
+                .filter(member ->
+                    includesNext && Rendezvous.computeScore(groupHash, member) < localScore)
                 .max(byScore)
                 .stream())
         .toList();
@@ -99,9 +88,5 @@ public record CoordinatorLocator(
 
   private static long hashGroup(String group) {
     return Hashes.mixBits(TopicNames.hashName(group));
-  }
-
-  private static long computeScore(long groupHash, Member member) {
-    return Hashes.computeRendezvousScore(groupHash, member.getBrokerId()) >>> 1;
   }
 }

@@ -29,6 +29,8 @@ final class ShardCapacity {
   private final long stateBytes;
   private final long maxRangeCount;
   private final long maxOffsetBytes;
+  private final long maxRegisterBytes;
+  private final int principalPercent;
   private final IntSupplier hostedShardCount;
 
   ShardCapacity(Settings settings, MemoryTree memory, IntSupplier hostedShardCount) {
@@ -36,6 +38,8 @@ final class ShardCapacity {
     stateBytes = settings.getValue(MetadataSettings.STATE_BYTES);
     maxRangeCount = settings.getValue(MetadataSettings.SHARD_MAX_RANGES);
     maxOffsetBytes = settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES);
+    maxRegisterBytes = settings.getValue(MetadataSettings.SHARD_MAX_REGISTER_BYTES);
+    principalPercent = settings.getValue(MetadataSettings.REGISTER_PRINCIPAL_PERCENT);
     this.hostedShardCount = hostedShardCount;
   }
 
@@ -90,10 +94,11 @@ final class ShardCapacity {
 
   /** The last eighth is a reserve for existing keys. */
   RegisterLimits computeRegisterLimits(boolean isVoterAtLimit) {
-    long maxBytes = computeShareBytes() / REGISTER_SHARE_DIVISOR;
+    long maxBytes = Math.min(computeShareBytes() / REGISTER_SHARE_DIVISOR, maxRegisterBytes);
     return RegisterLimits.newBuilder()
         .setNewKeyBytes(isVoterAtLimit ? 0 : maxBytes / 8 * 7)
         .setExistingKeyBytes(maxBytes)
+        .setAccountBytes(maxBytes * principalPercent / 100)
         .build();
   }
 

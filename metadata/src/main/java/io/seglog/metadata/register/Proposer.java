@@ -45,13 +45,13 @@ record Proposer(Environment environment, MetadataService metadata, BallotGenerat
     return value.hasData() ? Optional.of(value.getData()) : Optional.empty();
   }
 
-  /** Returns {@code data} with the sequence that follows {@code previous}. */
+  /** Returns {@code data} with the sequence that follows {@code previous}, and its account. */
   static RegisterValue createNextValue(RegisterValue previous, Optional<ByteString> data) {
     RegisterVersion version = previous.getVersion();
     var value =
         RegisterValue.newBuilder()
             .setVersion(version.toBuilder().setSequence(version.getSequence() + 1));
-    data.ifPresent(value::setData);
+    data.ifPresent(bytes -> value.setData(bytes).setAccount(previous.getAccount()));
     return value.build();
   }
 

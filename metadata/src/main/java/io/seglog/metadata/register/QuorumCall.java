@@ -143,7 +143,10 @@ final class QuorumCall {
     if (listCurrentReplies(Status.FULL).size() > toleratedCount) {
       return Failures.create(
           ErrorCode.STORAGE_QUOTA_EXCEEDED,
-          "registers have reached their share of metadata.state.bytes" + replies);
+          "registers have reached their share of metadata.state.bytes or"
+              + " metadata.shard.max.register.bytes, or the principal its"
+              + " metadata.register.principal.percent"
+              + replies);
     }
     return Failures.create(
         listCurrentReplies(Status.PREEMPTED).isEmpty() ? ErrorCode.SHARD_UNAVAILABLE : PREEMPTED,

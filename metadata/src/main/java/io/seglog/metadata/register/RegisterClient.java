@@ -11,6 +11,7 @@ import io.seglog.protocol.message.RegisterKey;
 import io.seglog.protocol.message.ScanRegisters;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,9 @@ import java.util.function.Supplier;
  * with data loss may revert or remove a value (rule 14).
  */
 public final class RegisterClient {
+  /** The account of values without a quota. */
+  public static final String NO_ACCOUNT = "";
+
   private static final int MAX_PENDING_COUNT = 16_384;
 
   private final Environment environment;
@@ -41,6 +45,7 @@ public final class RegisterClient {
   private final AcceptorMap acceptorMap;
   private final ValueCache cache = new ValueCache();
   private final Map<RegisterKey, UpdateQueue> queuesByKey = new TreeMap<>(Registers.KEY_ORDER);
+  private final List<BiConsumer<RegisterKey, ByteString>> sweepListeners = new ArrayList<>();
   private int pendingCount;
 
   /**
@@ -68,12 +73,25 @@ public final class RegisterClient {
       RegisterFunction<R> function,
       long timeoutNanos,
       Consumer<Result<R>> callback) {
+    updateValue(key, NO_ACCOUNT, function, timeoutNanos, callback);
+  }
+
+  /**
+   * As the other overload. If it creates the value, that counts toward the quota of {@code
+   * account}.
+   */
+  public <R> void updateValue(
+      RegisterKey key,
+      String account,
+      RegisterFunction<R> function,
+      long timeoutNanos,
+      Consumer<Result<R>> callback) {
     admitOperation(
         key,
         callback,
         (acceptors, done) ->
             getQueue(acceptors, key)
-                .addUpdate(function, /* usesReserve= */ false, timeoutNanos, done));
+                .addUpdate(function, account, /* usesReserve= */ false, timeoutNanos, done));
   }
 
   /** Returns the value, or nothing if it is absent. It usually writes nothing. */
@@ -133,6 +151,18 @@ public final class RegisterClient {
                                 acceptorMap.getLastHash(acceptors.interval()))))));
   }
 
+  /**
+   * Passes each value to {@code listener} every few minutes, on the broker that leads its first
+   * acceptor. The value may be outdated or never chosen, so it only tells which keys to update.
+   */
+  public void addSweepListener(BiConsumer<RegisterKey, ByteString> listener) {
+    sweepListeners.add(listener);
+  }
+
+  void reportSweptValue(RegisterKey key, ByteString value) {
+    sweepListeners.forEach(listener -> listener.accept(key, value));
+  }
+
   Proposer getProposer() {
     return proposer;
   }
@@ -148,7 +178,8 @@ public final class RegisterClient {
       long timeoutNanos,
       Consumer<Result<Optional<ByteString>>> callback) {
     getQueue(acceptors, key)
-        .addUpdate(RegisterFunction.IDENTITY, /* usesReserve= */ true, timeoutNanos, callback);
+        .addUpdate(
+            RegisterFunction.IDENTITY, NO_ACCOUNT, /* usesReserve= */ true, timeoutNanos, callback);
   }
 
   private <T> void admitOperation(

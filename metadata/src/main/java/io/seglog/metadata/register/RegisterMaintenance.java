@@ -74,6 +74,7 @@ public final class RegisterMaintenance {
   private final RegisterClient client;
   private final LocalShard shard;
   private final RegisterCleaner cleaner;
+  private final RegisterSweeper sweeper;
   private List<Rebuild> rebuilds = List.of();
   private @Nullable Ballot lossFloor;
 
@@ -81,6 +82,7 @@ public final class RegisterMaintenance {
     this.client = client;
     this.shard = shard;
     cleaner = new RegisterCleaner(client, shard.table());
+    sweeper = new RegisterSweeper(client, shard);
   }
 
   /** Call it once a second. */
@@ -93,6 +95,7 @@ public final class RegisterMaintenance {
     }
     rebuilds.forEach(Rebuild::runTick);
     cleaner.runTick();
+    sweeper.runTick();
   }
 
   /** Exceeds the ballots that only the lost acceptors knew, with which proposers skip a Prepare. */

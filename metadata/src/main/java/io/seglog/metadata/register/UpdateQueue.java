@@ -21,12 +21,18 @@ import org.jspecify.annotations.Nullable;
 final class UpdateQueue {
   private final class Update<R> {
     final RegisterFunction<R> function;
+    final String account;
     final boolean usesReserve;
     final Consumer<Result<R>> callback;
     Cancellable timeoutTimer = Cancellable.NONE;
     @Nullable Result<R> proposedResult;
 
-    Update(RegisterFunction<R> function, boolean usesReserve, Consumer<Result<R>> callback) {
+    Update(
+        RegisterFunction<R> function,
+        String account,
+        boolean usesReserve,
+        Consumer<Result<R>> callback) {
+      this.account = account;
       this.function = function;
       this.usesReserve = usesReserve;
       this.callback = callback;
@@ -83,10 +89,11 @@ final class UpdateQueue {
 
   <R> void addUpdate(
       RegisterFunction<R> function,
+      String account,
       boolean usesReserve,
       long timeoutNanos,
       Consumer<Result<R>> callback) {
-    var update = new Update<>(function, usesReserve, callback);
+    var update = new Update<>(function, account, usesReserve, callback);
     updates.add(update);
     update.timeoutTimer =
         proposer
@@ -123,10 +130,14 @@ final class UpdateQueue {
   private void proposeValue(RegisterValue previous, boolean isCached) {
     List<Update<?>> batch = List.copyOf(updates);
     Optional<ByteString> data = Proposer.getData(previous);
+    RegisterValue.Builder base = previous.toBuilder();
     for (Update<?> update : batch) {
+      if (data.isEmpty()) {
+        base.setAccount(update.account);
+      }
       data = update.applyFunction(data);
     }
-    RegisterValue value = Proposer.createNextValue(previous, data);
+    RegisterValue value = Proposer.createNextValue(base.build(), data);
     proposer.acceptValue(
         acceptors,
         key,

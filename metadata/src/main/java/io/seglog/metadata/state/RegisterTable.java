@@ -23,6 +23,7 @@ import io.seglog.protocol.message.ScanRegisters;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.ShardRecord;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -46,6 +47,7 @@ public final class RegisterTable {
   private final NavigableMap<RegisterKey, RegisterEntry> emptyEntries = new TreeMap<>(KEY_ORDER);
   private final Map<Integer, Long> generations;
   private final Set<Integer> rebuiltIntervals;
+  private final Map<String, Long> bytesByAccount = new HashMap<>();
   private Ballot floor;
   private long sizeBytes;
 
@@ -138,11 +140,18 @@ public final class RegisterTable {
     return entriesByInterval.values().stream().flatMap(map -> map.values().stream()).toList();
   }
 
+  /** Returns up to {@code limit} entries of {@code interval}, from {@code firstKey} on. */
+  public List<RegisterEntry> listEntries(int interval, RegisterKey firstKey, int limit) {
+    NavigableMap<RegisterKey, RegisterEntry> entries = entriesByInterval.get(interval);
+    return entries == null
+        ? List.of()
+        : entries.tailMap(firstKey).values().stream().limit(limit).toList();
+  }
+
   /** Adds {@code entry}, or replaces the one with its key. */
   void putEntry(RegisterEntry entry) {
-    sizeBytes +=
-        estimateBytes(entry)
-            - estimateBytes(getEntries(entry.getInterval()).put(entry.getKey(), entry));
+    countEntry(getEntries(entry.getInterval()).put(entry.getKey(), entry), -1);
+    countEntry(entry, 1);
     if (entry.getAccepted().hasData()) {
       emptyEntries.remove(entry.getKey());
     } else {
@@ -166,7 +175,7 @@ public final class RegisterTable {
       case PURGE -> {
         if (entry != null && entry.getAccepted().getVersion().equals(operation.getPurge())) {
           floor = Registers.selectHigherBallot(floor, entry.getPromise());
-          sizeBytes -= estimateBytes(getEntries(entry.getInterval()).remove(entry.getKey()));
+          countEntry(getEntries(entry.getInterval()).remove(entry.getKey()), -1);
           emptyEntries.remove(entry.getKey());
         }
         yield Status.GRANTED;
@@ -218,8 +227,27 @@ public final class RegisterTable {
     if (growthBytes > 0 && sizeBytes + growthBytes > selectLimitBytes(operation, entry, limits)) {
       return Status.FULL;
     }
+    if (value != null && !operation.getUsesReserve() && isAtQuota(value.getAccount(), limits)) {
+      return Status.FULL;
+    }
     putEntry(entry);
     return Status.GRANTED;
+  }
+
+  private boolean isAtQuota(String account, RegisterLimits limits) {
+    return !account.isEmpty()
+        && bytesByAccount.getOrDefault(account, 0L) >= limits.getAccountBytes();
+  }
+
+  private void countEntry(@Nullable RegisterEntry entry, int sign) {
+    long changeBytes = sign * estimateBytes(entry);
+    sizeBytes += changeBytes;
+    if (entry != null && !entry.getAccepted().getAccount().isEmpty()) {
+      bytesByAccount.merge(
+          entry.getAccepted().getAccount(),
+          changeBytes,
+          (oldBytes, _) -> oldBytes + changeBytes == 0 ? null : oldBytes + changeBytes);
+    }
   }
 
   /** A purge needs an entry on all acceptors, so refusing an empty one could keep a shard full. */
@@ -279,7 +307,7 @@ public final class RegisterTable {
     return entry == null
         ? 0
         : ENTRY_OVERHEAD_BYTES
-            + 2L * entry.getKey().getName().length()
+            + 2L * (entry.getKey().getName().length() + entry.getAccepted().getAccount().length())
             + entry.getAccepted().getData().size();
   }
 }

@@ -1,0 +1,34 @@
+package io.seglog.transactions;
+
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ListTransactionsRequest;
+import io.seglog.protocol.message.ParticipantHints;
+import io.seglog.protocol.message.RegisterParticipantsRequest;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionListing;
+import io.seglog.protocol.message.TransactionalIdNotice;
+import java.util.concurrent.TimeUnit;
+
+/** The methods that brokers call on each other's control loop. */
+final class CoordinatorMethods {
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  static final RpcMethod<RegisterParticipantsRequest, Empty> REGISTER_PARTICIPANTS =
+      new RpcMethod<>(
+          MessageType.REGISTER_PARTICIPANTS, RegisterParticipantsRequest.parser(), Empty.parser());
+  static final RpcMethod<TransactionalIdNotice, Empty> ANNOUNCE_ID =
+      new RpcMethod<>(
+          MessageType.ANNOUNCE_TRANSACTIONAL_ID, TransactionalIdNotice.parser(), Empty.parser());
+  static final RpcMethod<ListTransactionsRequest, TransactionListing> LIST_LOCAL_TRANSACTIONS =
+      new RpcMethod<>(
+          MessageType.LIST_LOCAL_TRANSACTIONS,
+          ListTransactionsRequest.parser(),
+          TransactionListing.parser());
+  static final RpcMethod<TransactionKey, ParticipantHints> LIST_HINTS =
+      new RpcMethod<>(
+          MessageType.LIST_PARTICIPANT_HINTS, TransactionKey.parser(), ParticipantHints.parser());
+
+  private CoordinatorMethods() {}
+}

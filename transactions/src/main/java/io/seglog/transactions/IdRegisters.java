@@ -1,0 +1,273 @@
+package io.seglog.transactions;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
+import io.seglog.metadata.register.RegisterClient;
+import io.seglog.metadata.register.RegisterFunction;
+import io.seglog.metadata.register.RegisterScan;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RegisterKey;
+import io.seglog.protocol.message.TransactionalIdRecord;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.loop.FanOut;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+
+/** Stores the states of transactional ids, and caches those that it has seen chosen. */
+final class IdRegisters {
+  static final int NAMESPACE = 1;
+
+  /** Covers the election of a shard's leader. */
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long CACHE_BYTES = 8 << 20;
+  private static final int CACHE_ENTRY_BYTES = 320;
+  private static final int SCAN_PAGE_SIZE = 64;
+
+  private record Decision<T>(Optional<IdState> state, Result<T> result) {}
+
+  private final RegisterClient registers;
+  private final Clock clock;
+  private final BiConsumer<IdState, Boolean> stateListener;
+
+  /** A cached state may be outdated, but its decided numbers keep their outcomes. */
+  private final LruCache<Long, IdState> statesByProducerId;
+
+  /** {@code stateListener} gets each chosen state, and whether this broker has written it. */
+  IdRegisters(
+      Environment environment,
+      RegisterClient registers,
+      BiConsumer<IdState, Boolean> stateListener) {
+    this.registers = registers;
+    this.stateListener = stateListener;
+    clock = environment.clock();
+    statesByProducerId =
+        new LruCache<>(
+            environment,
+            CACHE_BYTES,
+            state ->
+                CACHE_ENTRY_BYTES
+                    + 2L * state.transactionalId().length()
+                    + 4L * state.record().getSerializedSize());
+  }
+
+  static RegisterKey createKey(String transactionalId) {
+    return RegisterKey.newBuilder()
+        .setNamespace(NAMESPACE)
+        .setHash(TopicNames.hashName(transactionalId))
+        .setName(transactionalId)
+        .build();
+  }
+
+  static <M> M parseValue(Parser<M> parser, ByteString value) {
+    try {
+      return parser.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("a register of a transactional id is malformed", e);
+    }
+  }
+
+  static IdState parseState(String transactionalId, ByteString value) {
+    return new IdState(transactionalId, parseValue(TransactionalIdRecord.parser(), value));
+  }
+
+  /** Applies {@code transition} to an existing id, and otherwise fails with {@code absence}. */
+  <T> void updateState(
+      String transactionalId,
+      Function<IdState, IdState.Transition<T>> transition,
+      Supplier<Failure> absence,
+      Consumer<Result<T>> callback) {
+    applyDecision(
+        transactionalId,
+        RegisterClient.NO_ACCOUNT,
+        state ->
+            state
+                .map(existing -> stampChange(state, transition.apply(existing)))
+                .orElseGet(() -> new Decision<>(state, Result.ofFailure(absence.get()))),
+        callback);
+  }
+
+  /** Applies {@code change} to an existing id, and reports the resulting state. */
+  void changeState(
+      String transactionalId, UnaryOperator<IdState> change, Consumer<Result<IdState>> callback) {
+    updateState(
+        transactionalId,
+        state -> {
+          IdState next = change.apply(state);
+          return new IdState.Transition<>(next, Result.ofValue(next));
+        },
+        () -> createAbsenceFailure(transactionalId),
+        callback);
+  }
+
+  /** Applies {@code transition} to the id, which starts as {@code initialState} if it is absent. */
+  <T> void createOrUpdateState(
+      IdState initialState,
+      String account,
+      Function<IdState, IdState.Transition<T>> transition,
+      Consumer<Result<T>> callback) {
+    applyDecision(
+        initialState.transactionalId(),
+        account,
+        state -> stampChange(state, transition.apply(state.orElse(initialState))),
+        callback);
+  }
+
+  /** Reads linearizably. An absent id fails with {@code UNKNOWN_TRANSACTIONAL_ID}. */
+  void readState(String transactionalId, Consumer<Result<IdState>> callback) {
+    registers.readValue(
+        createKey(transactionalId),
+        TIMEOUT_NANOS,
+        Result.forwardFailure(
+            callback,
+            value -> {
+              if (value.isEmpty()) {
+                callback.accept(Result.ofFailure(createAbsenceFailure(transactionalId)));
+                return;
+              }
+              IdState state = parseState(transactionalId, value.get());
+              recordState(state, /* isWritten= */ false);
+              callback.accept(Result.ofValue(state));
+            }));
+  }
+
+  /** Reads the id that has issued {@code producerId}, or fails as {@link #readState}. */
+  void readIssuer(long producerId, Consumer<Result<IdState>> callback) {
+    var scan = RegisterScan.ofHash(NAMESPACE, TransactionNumbers.getHash(producerId));
+    IdState cached = statesByProducerId.findValue(producerId);
+    selectIssuer(
+        producerId,
+        cached == null ? List.of() : List.of(cached.transactionalId()),
+        Optional.of(scan),
+        callback);
+  }
+
+  Optional<IdState> findCachedState(long producerId) {
+    return Optional.ofNullable(statesByProducerId.findValue(producerId));
+  }
+
+  /** Takes note of a chosen state. */
+  void recordState(IdState state, boolean isWritten) {
+    int hash = state.computeHash();
+    // The batches of a version 1 producer keep the producer id of its first number.
+    LongStream.of(
+            state.record().getPreviousNumber(),
+            state.record().getOwnerNumber(),
+            Math.max(state.record().getFirstNumber(), state.getCurrentNumber() - 1),
+            state.getCurrentNumber())
+        .map(number -> TransactionNumbers.computeProducerId(hash, number))
+        .distinct()
+        .forEach(producerId -> cacheState(producerId, state));
+    stateListener.accept(state, isWritten);
+  }
+
+  private void cacheState(long producerId, IdState state) {
+    IdState cached = statesByProducerId.findValue(producerId);
+    if (cached == null || cached.getCurrentNumber() <= state.getCurrentNumber()) {
+      statesByProducerId.putValue(producerId, state);
+    }
+  }
+
+  /** Hashes collide, so each id with the producer id's hash is a candidate. */
+  private void selectIssuer(
+      long producerId,
+      List<String> candidateIds,
+      Optional<RegisterScan> remainingScan,
+      Consumer<Result<IdState>> callback) {
+    FanOut.<String, Result<IdState>>collectValues(
+        candidateIds,
+        this::readState,
+        results -> {
+          Optional<Result<IdState>> answer =
+              results.stream()
+                  .filter(result -> result.isSuccess() && result.getValue().hasIssued(producerId))
+                  .findFirst()
+                  .or(() ->
+                      results.stream()
+                          .filter(Result::isFailure)
+                          .filter(
+                              result -> !result.hasErrorCode(ErrorCode.UNKNOWN_TRANSACTIONAL_ID))
+                          .findFirst());
+          if (answer.isPresent()) {
+            if (answer.get().isSuccess()) {
+              cacheState(producerId, answer.get().getValue());
+            }
+            callback.accept(answer.get());
+          } else if (remainingScan.isEmpty()) {
+            callback.accept(
+                Result.ofFailure(
+                    ErrorCode.UNKNOWN_TRANSACTIONAL_ID,
+                    "no transactional id has issued producerId=" + producerId));
+          } else {
+            registers.scanKeys(
+                remainingScan.get(),
+                SCAN_PAGE_SIZE,
+                TIMEOUT_NANOS,
+                Result.forwardFailure(
+                    callback,
+                    page ->
+                        selectIssuer(
+                            producerId,
+                            page.keys().stream().map(RegisterKey::getName).toList(),
+                            page.next(),
+                            callback)));
+          }
+        });
+  }
+
+  private <T> Decision<T> stampChange(Optional<IdState> old, IdState.Transition<T> transition) {
+    IdState next = transition.state();
+    return old.filter(next::equals).isPresent()
+        ? new Decision<>(old, transition.result())
+        : new Decision<>(
+            Optional.of(
+                next.withRecord(
+                    next.record().toBuilder().setWriteTimeMillis(clock.getEpochMillis()))),
+            transition.result());
+  }
+
+  private <T> void applyDecision(
+      String transactionalId,
+      String account,
+      Function<Optional<IdState>, Decision<T>> decider,
+      Consumer<Result<T>> callback) {
+    registers.<Decision<T>>updateValue(
+        createKey(transactionalId),
+        account,
+        value -> {
+          Decision<T> decision =
+              decider.apply(value.map(bytes -> parseState(transactionalId, bytes)));
+          return new RegisterFunction.Change<>(
+              decision.state().map(state -> state.record().toByteString()), decision);
+        },
+        TIMEOUT_NANOS,
+        Result.forwardFailure(
+            callback,
+            decision -> {
+              decision.state().ifPresent(state -> recordState(state, /* isWritten= */ true));
+              callback.accept(decision.result());
+            }));
+  }
+
+  private static Failure createAbsenceFailure(String transactionalId) {
+    return Failures.create(
+        ErrorCode.UNKNOWN_TRANSACTIONAL_ID,
+        "transactional id " + Failures.quoteText(transactionalId) + " does not exist");
+  }
+}

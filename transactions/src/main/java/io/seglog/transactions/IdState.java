@@ -1,0 +1,292 @@
+package io.seglog.transactions;
+
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.AbortInterval;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.TransactionalIdRecord;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A value of a transactional id's register, with its queries and its pure transitions. */
+record IdState(String transactionalId, TransactionalIdRecord record) {
+  /**
+   * Only commits separate abort intervals, so refusing them bounds the value while paging fails.
+   */
+  static final int MAX_ABORT_COUNT = 1024;
+
+  static final int MAX_GROUP_COUNT = 1024;
+
+  /** A next value, which may be the same one, and the answer that it justifies. */
+  record Transition<T>(IdState state, Result<T> result) {}
+
+  /** {@code firstNumber} must encode epoch 0. */
+  static IdState createState(
+      String transactionalId, long firstNumber, int timeoutMillis, long requestId) {
+    return new IdState(
+        transactionalId,
+        TransactionalIdRecord.newBuilder()
+            .setFirstNumber(firstNumber)
+            .setCurrentNumber(firstNumber)
+            .setOwnerNumber(firstNumber)
+            .setPreviousNumber(firstNumber)
+            .setUnpagedNumber(firstNumber)
+            .setTimeoutMillis(timeoutMillis)
+            .setRequestId(requestId)
+            .build());
+  }
+
+  static Failure createUnknownFailure(String transactionalId, long producerId) {
+    return Failures.create(
+        ErrorCode.UNKNOWN_TRANSACTIONAL_ID,
+        "transactional id %s has expired, or has not issued producerId=%d"
+            .formatted(Failures.quoteText(transactionalId), producerId));
+  }
+
+  static TransactionOutcome findOutcome(List<AbortInterval> aborts, long decidedNumber) {
+    for (AbortInterval interval : aborts) {
+      if (decidedNumber >= interval.getFirstNumber() && decidedNumber < getEnd(interval)) {
+        return TransactionOutcome.TRANSACTION_ABORTED;
+      }
+    }
+    return TransactionOutcome.TRANSACTION_COMMITTED;
+  }
+
+  int computeHash() {
+    return TopicNames.hashName(transactionalId);
+  }
+
+  long getCurrentNumber() {
+    return record.getCurrentNumber();
+  }
+
+  boolean hasIssued(long producerId) {
+    int hash = computeHash();
+    return producerId >= TransactionNumbers.computeProducerId(hash, record.getFirstNumber())
+        && producerId <= TransactionNumbers.computeProducerId(hash, getCurrentNumber());
+  }
+
+  /** Returns the outcome if {@code number} is decided, and not in a page. */
+  Optional<TransactionOutcome> findOutcome(long number) {
+    return number >= record.getUnpagedNumber() && number < getCurrentNumber()
+        ? Optional.of(findOutcome(record.getAbortsList(), number))
+        : Optional.empty();
+  }
+
+  /** Fails unless this id has issued {@code producerId}, and has not expired. */
+  Result<Empty> checkProducerId(long producerId) {
+    return hasIssued(producerId) && !record.getIsExpired()
+        ? Result.DONE
+        : Result.ofFailure(createUnknownFailure(transactionalId, producerId));
+  }
+
+  /** Returns the number of the transaction that offsets for {@code group} join. */
+  Result<Long> findOffsetNumber(TransactionalProducer producer, String group, boolean isVersion2) {
+    boolean isOpen =
+        isVersion2
+            ? producer.computeNumber() == getCurrentNumber()
+            : isCurrentBegun() && record.getGroupHashesList().contains(TopicNames.hashName(group));
+    return checkOwner(producer)
+        .flatMap(_ ->
+            isOpen
+                ? Result.ofValue(getCurrentNumber())
+                : Result.ofFailure(
+                    ErrorCode.INVALID_TRANSACTION_STATE,
+                    "no open transaction of epoch=%d includes group %s"
+                        .formatted(producer.epoch(), Failures.quoteText(group))));
+  }
+
+  /** InitProducerId. Returns the producer's first number. */
+  Transition<Long> initializeProducer(
+      @Nullable TransactionalProducer expected, int timeoutMillis, long requestId) {
+    if (record.getRequestId() == requestId) {
+      return keepState(Result.ofValue(record.getOwnerNumber()));
+    }
+    boolean continuesProducer = expected != null && !record.getIsExpired();
+    if (expected != null && continuesProducer && checkOwner(expected).isFailure()) {
+      return keepState(
+          isPreviousOwner(expected)
+              ? Result.ofValue(record.getOwnerNumber())
+              : Result.ofFailure(createFencedFailure(expected)));
+    }
+    TransactionalIdRecord.Builder next =
+        fenceOwner(continuesProducer)
+            .setTimeoutMillis(timeoutMillis)
+            .setRequestId(requestId)
+            .clearIsExpired();
+    return new Transition<>(withRecord(next), Result.ofValue(next.getOwnerNumber()));
+  }
+
+  /** AddPartitionsToTxn, or AddOffsetsToTxn if there is a {@code group}. */
+  Transition<NumberCheck> beginTransaction(
+      TransactionalProducer producer, long connectionNumber, @Nullable String group) {
+    Result<Empty> ownership = checkOwner(producer);
+    long number = getCurrentNumber();
+    if (ownership.isFailure() || connectionNumber != number) {
+      return keepState(ownership.map(_ -> new NumberCheck(false, number)));
+    }
+    TransactionalIdRecord.Builder next = record.toBuilder().setBegunNumber(number);
+    if (group != null && !next.getGroupHashesList().contains(TopicNames.hashName(group))) {
+      if (next.getGroupHashesCount() == MAX_GROUP_COUNT) {
+        return keepState(
+            Result.ofFailure(
+                ErrorCode.INVALID_REQUEST,
+                "a transaction may include at most " + MAX_GROUP_COUNT + " groups"));
+      }
+      next.addGroupHashes(TopicNames.hashName(group));
+    }
+    return new Transition<>(withRecord(next), Result.ofValue(new NumberCheck(true, number)));
+  }
+
+  /**
+   * EndTxn. It ends the last begun number, or without one the number that the epoch encodes.
+   *
+   * @param acceptsNewEpoch whether the producer continues with the epoch in the response
+   */
+  Transition<NumberCheck> endTransaction(
+      TransactionalProducer producer,
+      long connectionNumber,
+      boolean commits,
+      boolean acceptsNewEpoch) {
+    Result<Empty> ownership = checkOwner(producer);
+    if (ownership.isFailure()) {
+      // As on Kafka, a version 2 producer recovers from a timeout by its abort.
+      boolean confirmsTimeout =
+          acceptsNewEpoch
+              && !commits
+              && isPreviousOwner(producer)
+              && hasOutcome(producer.computeNumber(), /* commits= */ false);
+      return keepState(
+          confirmsTimeout
+              ? Result.ofValue(new NumberCheck(true, record.getOwnerNumber()))
+              : Result.ofFailure(ownership.getFailure()));
+    }
+    long number = producer.computeNumber();
+    if (record.hasBegunNumber() && record.getBegunNumber() >= number) {
+      number = record.getBegunNumber();
+      if (connectionNumber != number) {
+        return keepState(Result.ofValue(new NumberCheck(false, number)));
+      }
+    }
+    Result<NumberCheck> success = Result.ofValue(new NumberCheck(true, number + 1));
+    if (number < getCurrentNumber()) {
+      return keepState(
+          hasOutcome(number, commits)
+              ? success
+              : Result.ofFailure(
+                  ErrorCode.INVALID_TRANSACTION_STATE,
+                  "the transaction of epoch=%d has already ended, and committed=%b is not its outcome"
+                      .formatted(producer.epoch(), commits)));
+    }
+    if (commits && record.getAbortsCount() >= MAX_ABORT_COUNT) {
+      return keepState(
+          Result.ofFailure(
+              ErrorCode.STORAGE_QUOTA_EXCEEDED,
+              "transactional id %s has %d abort intervals, and the shards have no memory for more"
+                  .formatted(Failures.quoteText(transactionalId), record.getAbortsCount())));
+    }
+    TransactionalIdRecord.Builder next = record.toBuilder().clearGroupHashes();
+    return new Transition<>(
+        withRecord(commits ? next.setCurrentNumber(number + 1) : abortCurrent(next)), success);
+  }
+
+  /** Fences the producer if {@code number} is open and has exceeded its timeout. */
+  IdState applyTimeout(long number, long ageMillis) {
+    return isTimedOut(number, ageMillis) ? withRecord(fenceOwner(true)) : this;
+  }
+
+  boolean isTimedOut(long number, long ageMillis) {
+    return number == getCurrentNumber() && ageMillis >= record.getTimeoutMillis();
+  }
+
+  /** Aborts the open transaction. Only a producer without an expected epoch can take the id. */
+  IdState fenceProducer() {
+    return withRecord(fenceOwner(false));
+  }
+
+  IdState expireId() {
+    return withRecord(fenceOwner(false).setIsExpired(true));
+  }
+
+  boolean isCurrentBegun() {
+    return record.hasBegunNumber() && record.getBegunNumber() == getCurrentNumber();
+  }
+
+  IdState withRecord(TransactionalIdRecord.Builder next) {
+    return new IdState(transactionalId, next.build());
+  }
+
+  private Result<Empty> checkOwner(TransactionalProducer producer) {
+    return checkProducerId(producer.producerId())
+        .flatMap(_ ->
+            isEpochWithin(producer, record.getOwnerNumber(), getCurrentNumber())
+                ? Result.DONE
+                : Result.ofFailure(createFencedFailure(producer)));
+  }
+
+  private boolean isPreviousOwner(TransactionalProducer producer) {
+    return hasIssued(producer.producerId())
+        && isEpochWithin(producer, record.getPreviousNumber(), record.getOwnerNumber() - 1);
+  }
+
+  private static boolean isEpochWithin(
+      TransactionalProducer producer, long minNumber, long maxNumber) {
+    return producer.epoch() >= 0
+        && producer.epoch() < TransactionNumbers.EPOCH_COUNT
+        && producer.computeNumber() >= minNumber
+        && producer.computeNumber() <= maxNumber;
+  }
+
+  private boolean hasOutcome(long number, boolean commits) {
+    return findOutcome(number)
+        .filter(outcome -> commits == (outcome == TransactionOutcome.TRANSACTION_COMMITTED))
+        .isPresent();
+  }
+
+  /** With {@code mayContinue}, the fenced producer can take the next number (KIP-360). */
+  private TransactionalIdRecord.Builder fenceOwner(boolean mayContinue) {
+    TransactionalIdRecord.Builder next = abortCurrent(record.toBuilder());
+    // Flink takes epoch 0 for an id that has never been used.
+    if (TransactionNumbers.computeEpoch(next.getCurrentNumber()) == 0) {
+      abortCurrent(next);
+    }
+    return next.setPreviousNumber(mayContinue ? record.getOwnerNumber() : next.getCurrentNumber())
+        .setOwnerNumber(next.getCurrentNumber())
+        .clearRequestId()
+        .clearBegunNumber()
+        .clearGroupHashes();
+  }
+
+  private static TransactionalIdRecord.Builder abortCurrent(TransactionalIdRecord.Builder next) {
+    long number = next.getCurrentNumber();
+    int lastIndex = next.getAbortsCount() - 1;
+    if (lastIndex >= 0 && getEnd(next.getAborts(lastIndex)) == number) {
+      AbortInterval last = next.getAborts(lastIndex);
+      next.setAborts(lastIndex, last.toBuilder().setCount(last.getCount() + 1));
+    } else {
+      next.addAborts(AbortInterval.newBuilder().setFirstNumber(number).setCount(1));
+    }
+    return next.setCurrentNumber(number + 1);
+  }
+
+  private static long getEnd(AbortInterval interval) {
+    return interval.getFirstNumber() + interval.getCount();
+  }
+
+  private Failure createFencedFailure(TransactionalProducer producer) {
+    return Failures.create(
+        ErrorCode.PRODUCER_FENCED,
+        "epoch=%d of transactional id %s is fenced by a newer producer, a timeout or an operator"
+            .formatted(producer.epoch(), Failures.quoteText(transactionalId)));
+  }
+
+  private <T> Transition<T> keepState(Result<T> result) {
+    return new Transition<>(this, result);
+  }
+}

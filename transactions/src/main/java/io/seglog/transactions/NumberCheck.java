@@ -1,0 +1,11 @@
+package io.seglog.transactions;
+
+/**
+ * The result of a request that takes effect only if its connection has the expected number.
+ *
+ * @param nextNumber the number for the connection's next request
+ */
+public record NumberCheck(boolean isApplied, long nextNumber) {
+  /** The number of a connection that has none. */
+  public static final long NO_NUMBER = -1;
+}

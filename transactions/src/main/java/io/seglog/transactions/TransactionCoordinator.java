@@ -1,0 +1,301 @@
+package io.seglog.transactions;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.metadata.TransactionResolver;
+import io.seglog.metadata.operation.Registers;
+import io.seglog.metadata.register.RegisterClient;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.RegisterParticipantsRequest;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.TransactionalIdNotice;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests of any transactional id. It keeps only caches, so any broker gives the same
+ * answers. Callers authorize a request before they pass it in. Callbacks may run inline.
+ */
+public final class TransactionCoordinator {
+  /** The low bits of a first producer id are below this, which leaves room for as many more. */
+  private static final long FIRST_LOW_BOUND = 1L << 31;
+
+  private final RpcNode rpc;
+  private final Membership membership;
+  private final CoordinatorSelector selector;
+  private final IdRegisters ids;
+  private final AbortPages pages;
+  private final ParticipantNotifier notifier;
+  private final long maxTimeoutMillis;
+  private final LongAdder commitCount;
+  private final LongAdder abortCount;
+  private final LongAdder timeoutCount;
+
+  /** Registers the broker-only methods with {@code rpc}, which belongs to the control loop. */
+  public TransactionCoordinator(
+      RpcNode rpc, RegisterClient registers, Membership membership, Settings settings) {
+    this.rpc = rpc;
+    this.membership = membership;
+    Environment environment = rpc.getEnvironment();
+    selector = new CoordinatorSelector(membership, environment.clock());
+    notifier = new ParticipantNotifier(rpc, membership);
+    ids = new IdRegisters(environment, registers, this::publishState);
+    pages = new AbortPages(registers, ids, environment.clock());
+    maxTimeoutMillis =
+        TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.MAX_TIMEOUT));
+    registers.addSweepListener(
+        new IdExpirer(registers, ids, environment.clock(), settings)::checkRegister);
+    commitCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "transaction_commits", "Successful commit requests of transactional producers.");
+    abortCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "transaction_aborts", "Successful abort requests of transactional producers.");
+    timeoutCount =
+        environment
+            .metrics()
+            .registerCounter(
+                "transaction_timeouts",
+                "Fences that ranges and shards have requested for a timeout.");
+    rpc.registerNotice(CoordinatorMethods.REGISTER_PARTICIPANTS, this::addHints);
+    rpc.registerNotice(
+        CoordinatorMethods.ANNOUNCE_ID,
+        notice ->
+            ids.recordState(
+                new IdState(notice.getTransactionalId(), notice.getRecord()),
+                /* isWritten= */ false));
+    rpc.registerMethod(
+        CoordinatorMethods.LIST_HINTS,
+        call -> call.sendResponse(notifier.listHints(call.getRequest())));
+  }
+
+  public static Result<Empty> validateId(String transactionalId) {
+    int sizeBytes = transactionalId.getBytes(StandardCharsets.UTF_8).length;
+    return sizeBytes > 0 && sizeBytes <= Registers.MAX_NAME_BYTES
+        ? Result.DONE
+        : Result.ofFailure(
+            ErrorCode.INVALID_REQUEST,
+            "transactional id sizeBytes=%d must be in [1, %d]"
+                .formatted(sizeBytes, Registers.MAX_NAME_BYTES));
+  }
+
+  /** Returns the control loop. Thread-safe. */
+  public EventLoop getEventLoop() {
+    return rpc.getEnvironment().eventLoop();
+  }
+
+  /** Returns the resolver for the data loop of {@code loopRpc}. Thread-safe. */
+  public TransactionResolver createLoopResolver(RpcNode loopRpc, int loopIndex) {
+    return new LoopResolver(this, loopRpc, membership, loopIndex);
+  }
+
+  /** Returns the broker that has the id's hints, and so completes its transactions soonest. */
+  public Result<Member> findCoordinator(String transactionalId) {
+    return validateId(transactionalId)
+        .map(_ -> selector.selectCoordinator(TopicNames.hashName(transactionalId)));
+  }
+
+  /**
+   * Creates the id or fences its producer. An invalid timeout fails with {@code INVALID_CONFIG}.
+   *
+   * @param expected the identity that the producer has had so far (KIP-360)
+   * @param account the principal toward whose quota a new id counts
+   */
+  public void initializeProducer(
+      String transactionalId,
+      int timeoutMillis,
+      @Nullable TransactionalProducer expected,
+      String account,
+      Consumer<Result<TransactionalProducer>> callback) {
+    Result<Empty> validation =
+        validateId(transactionalId).flatMap(_ -> checkTimeout(timeoutMillis));
+    if (validation.isFailure()) {
+      callback.accept(Result.ofFailure(validation.getFailure()));
+      return;
+    }
+    RandomGenerator random = rpc.getEnvironment().random();
+    long firstNumber = random.nextLong(FIRST_LOW_BOUND) * TransactionNumbers.EPOCH_COUNT;
+    long requestId = random.nextLong() | 1;
+    ids.<Long>createOrUpdateState(
+        IdState.createState(transactionalId, firstNumber, timeoutMillis, requestId),
+        account,
+        state -> state.initializeProducer(expected, timeoutMillis, requestId),
+        result ->
+            callback.accept(
+                result.map(number -> TransactionalProducer.ofNumber(transactionalId, number))));
+  }
+
+  /** Marks a version 1 transaction as begun, and records {@code group} as its participant. */
+  public void beginTransaction(
+      TransactionalProducer producer,
+      long connectionNumber,
+      @Nullable String group,
+      Consumer<Result<NumberCheck>> callback) {
+    updateState(
+        producer, state -> state.beginTransaction(producer, connectionNumber, group), callback);
+  }
+
+  /** {@code acceptsNewEpoch} is set for a version 2 request. */
+  public void endTransaction(
+      TransactionalProducer producer,
+      long connectionNumber,
+      boolean commits,
+      boolean acceptsNewEpoch,
+      Consumer<Result<NumberCheck>> callback) {
+    updateState(
+        producer,
+        state -> state.endTransaction(producer, connectionNumber, commits, acceptsNewEpoch),
+        result -> {
+          if (result.isSuccess() && result.getValue().isApplied()) {
+            (commits ? commitCount : abortCount).increment();
+          }
+          callback.accept(result);
+        });
+  }
+
+  /** Succeeds if {@code transactionalId} has issued {@code producerId}, and has not expired. */
+  public void verifyProducerId(
+      String transactionalId, long producerId, Consumer<Result<Empty>> callback) {
+    ids.readState(
+        transactionalId,
+        result -> callback.accept(result.flatMap(state -> state.checkProducerId(producerId))));
+  }
+
+  /** Reports the open transaction that the producer's offsets for {@code group} join. */
+  public void findOffsetTransaction(
+      TransactionalProducer producer,
+      String group,
+      boolean isVersion2,
+      Consumer<Result<TransactionKey>> callback) {
+    ids.readState(
+        producer.transactionalId(),
+        result ->
+            callback.accept(
+                result
+                    .flatMap(state -> state.findOffsetNumber(producer, group, isVersion2))
+                    .map(producer::createKey)));
+  }
+
+  /** As {@link TransactionResolver#resolveOutcome}, but {@code callback} may run inline. */
+  void resolveOutcome(
+      TransactionKey transaction, long ageMillis, Consumer<Result<TransactionOutcome>> callback) {
+    long number = transaction.getNumber();
+    Optional<TransactionOutcome> cached =
+        ids.findCachedState(transaction.getProducerId())
+            .flatMap(state -> state.findOutcome(number));
+    if (cached.isPresent()) {
+      callback.accept(Result.ofValue(cached.get()));
+      return;
+    }
+    Consumer<Result<IdState>> report = result -> reportOutcome(transaction, result, callback);
+    ids.readIssuer(
+        transaction.getProducerId(),
+        result -> {
+          if (result.isSuccess() && result.getValue().isTimedOut(number, ageMillis)) {
+            timeoutCount.increment();
+            ids.changeState(
+                result.getValue().transactionalId(),
+                state -> state.applyTimeout(number, ageMillis),
+                report);
+          } else {
+            report.accept(result);
+          }
+        });
+  }
+
+  /** Reports the outcome of {@code transaction} by the result of a read of its issuer. */
+  void reportOutcome(
+      TransactionKey transaction,
+      Result<IdState> issuer,
+      Consumer<Result<TransactionOutcome>> callback) {
+    long number = transaction.getNumber();
+    if (issuer.isFailure() && !issuer.hasErrorCode(ErrorCode.UNKNOWN_TRANSACTIONAL_ID)) {
+      callback.accept(Result.ofFailure(issuer.getFailure()));
+    } else if (issuer.isFailure() || !issuer.getValue().hasIssued(transaction.getProducerId())) {
+      callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_UNKNOWN));
+    } else if (number == issuer.getValue().getCurrentNumber()) {
+      callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_OPEN));
+    } else if (number > issuer.getValue().getCurrentNumber()) {
+      callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_ABORTED));
+    } else {
+      issuer
+          .getValue()
+          .findOutcome(number)
+          .ifPresentOrElse(
+              outcome -> callback.accept(Result.ofValue(outcome)),
+              () -> pages.readOutcome(issuer.getValue(), number, callback));
+    }
+  }
+
+  void addHints(RegisterParticipantsRequest request) {
+    notifier.addHints(request, ids);
+  }
+
+  IdRegisters getIds() {
+    return ids;
+  }
+
+  CoordinatorSelector getSelector() {
+    return selector;
+  }
+
+  private void updateState(
+      TransactionalProducer producer,
+      Function<IdState, IdState.Transition<NumberCheck>> transition,
+      Consumer<Result<NumberCheck>> callback) {
+    ids.updateState(
+        producer.transactionalId(),
+        transition,
+        () -> IdState.createUnknownFailure(producer.transactionalId(), producer.producerId()),
+        callback);
+  }
+
+  private Result<Empty> checkTimeout(int timeoutMillis) {
+    return timeoutMillis > 0 && timeoutMillis <= maxTimeoutMillis
+        ? Result.DONE
+        : Result.ofFailure(
+            ErrorCode.INVALID_CONFIG,
+            "transaction.timeout.ms=%d must be in [1, %d]; see %s"
+                .formatted(timeoutMillis, maxTimeoutMillis, TransactionSettings.MAX_TIMEOUT.key()));
+  }
+
+  private void publishState(IdState state, boolean isWritten) {
+    notifier.sendOutcomes(state);
+    if (!isWritten) {
+      return;
+    }
+    pages.moveExcessAborts(state);
+    Member preferred = selector.selectCoordinator(state.computeHash());
+    if (!selector.isLocal(preferred)) {
+      rpc.call(
+          Endpoint.ofControlLoop(preferred.info()),
+          CoordinatorMethods.ANNOUNCE_ID,
+          TransactionalIdNotice.newBuilder()
+              .setTransactionalId(state.transactionalId())
+              .setRecord(state.record())
+              .build(),
+          CoordinatorMethods.TIMEOUT_NANOS,
+          _ -> {});
+    }
+  }
+}
