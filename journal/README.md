@@ -7,6 +7,7 @@ Each file records one decision or check: the problem, the options with their num
 
 - [The append, replicate and push path](data-path.md)
 - [Replication and the seal protocol](seal-protocol.md)
+- [The replication link](replication-link.md)
 - [Producer state](producer-state.md)
 - [Checkpoints of producer state](restart-checkpoints.md)
 - [Append options, and a pure sequence validator](append-options.md)

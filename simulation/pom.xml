@@ -27,6 +27,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.seglog</groupId>
+      <artifactId>seglog-replication</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -3,6 +3,7 @@ package io.seglog.replication;
 import static io.seglog.replication.testing.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.replication.testing.TestShard;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -30,6 +31,21 @@ abstract class ActiveSegmentFixture {
   void commitWithout(TestBroker skippedFollower) {
     cluster.blockLink(leader, skippedFollower);
     assertThat(leader.awaitAppend(rangeId, createBatch(1)).getValue()).isEqualTo(1);
+  }
+
+  /** Cuts {@code follower} off, and lets the leader mark the other one as its sole follower. */
+  void holdLink(TestBroker follower) {
+    cluster.isolateBroker(follower);
+    cluster.getNetwork().resetConnections(follower.getMachine().getHostName(), 1);
+    cluster.runUntil(() -> leader.getMetric("replication_held_links") > 0);
+    cluster.runForMillis(20);
+  }
+
+  /** Ends all partitions, and returns when the leader has the answer to its handshake. */
+  void resumeLinks() {
+    cluster.getNetwork().healPartitions();
+    cluster.setShardAccess(TestShard.Access.NORMAL);
+    cluster.runUntil(() -> leader.getMetric("replication_resumed_links") > 0);
   }
 
   Result<Long> appendToCurrentLeader(int sequence) {

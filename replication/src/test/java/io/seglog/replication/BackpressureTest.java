@@ -28,14 +28,15 @@ final class BackpressureTest {
 
   /** S7: the buffers for a third replica escape backpressure, and exhaust the leader's memory. */
   @Test
-  void dropsPausedFollowerAtByteLimit() {
+  void holdsLinkOfPausedFollowerAtByteLimit() {
     cluster.getBroker(1).setPaused(true);
     appendContinuously();
     cluster.runForMillis(1200);
 
-    assertThat(cluster.listReplicaIds(rangeId))
+    assertThat(leader.getMetric("replication_held_links"))
         .as("before the silence timeout")
-        .containsExactly(0, 2);
+        .isOne();
+    assertThat(leader.getMetric("replication_leader_seals")).isZero();
     assertThat(results).allMatch(Result::isSuccess);
   }
 

@@ -34,7 +34,7 @@ final class FollowedRanges {
   void openRange(FollowerReplica replica, Consumer<@Nullable ReadableRange> callback) {
     replica.stream.awaitPublishing(() ->
         callback.accept(
-            replica.isFollowing() && replica.stream.isPublishing()
+            replica.isFollowing() && !replica.catchingUp && replica.stream.isPublishing()
                 ? getOrCreateView(replica)
                 : null));
   }

@@ -20,6 +20,7 @@ final class FollowerReplica {
   final StoredSegment stored;
   final LeaderStream stream;
   final int slot;
+  final long openSequence;
   final int openedAtSeconds;
 
   /** Covers only this segment. It saves recovery a scan. */
@@ -39,6 +40,15 @@ final class FollowerReplica {
   /** Set once no further batch is accepted from the leader. */
   boolean fenced;
 
+  /**
+   * Set from a {@code SOLE} entry to a {@code REVOKE}: the leader commits only with this replica,
+   * and has synced each of its batches.
+   */
+  boolean sole;
+
+  /** Set from a resume of the link until the leader has sent the missed batches. */
+  boolean catchingUp;
+
   /** Set if the leader's process is gone, or both followers have lost contact with it. */
   boolean failureConfirmed;
 
@@ -55,6 +65,7 @@ final class FollowerReplica {
 
   FollowerReplica(
       RangeState state, StoredSegment stored, LeaderStream stream, int slot, Ticker ticker) {
+    openSequence = stream.getLastOpenSequence();
     this.stored = stored;
     this.stream = stream;
     this.slot = slot;
@@ -117,7 +128,18 @@ final class FollowerReplica {
     return !fenced && stream.isReceiving();
   }
 
+  boolean isSole() {
+    return sole;
+  }
+
+  boolean isCatchingUp() {
+    return catchingUp;
+  }
+
   int getPreferredRecovererId() {
+    if (sole) {
+      return stream.getLocalBrokerId();
+    }
     return route.getFollowerIds(segmentId.rangeId().getRecovererIndex(route.getFollowerIdsCount()));
   }
 }

@@ -1,5 +1,9 @@
 package io.seglog.replication.follower;
 
+import io.seglog.protocol.message.ResumeLinkResponse;
+import io.seglog.protocol.message.ResumeLinkRequest;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.Failures;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
@@ -39,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The active segments that one data loop follows, at most one per range, and its fences.
  *
- * <p>A leader opens a segment once, on one connection to each follower, and never reopens it. A
+ * <p>A leader never repeats an opening that the follower may have processed. A
  * replica that was opened and then dropped is thus fenced for good at no cost in memory. Only a
  * fence that finds no open replica needs an entry, because the opening may still be in flight.
  */
@@ -85,6 +89,7 @@ public final class FollowerReplicas {
             "replication_fenced_opens", "Segments that were fenced before they were opened.");
     DataLoopContext loop = context.loop();
     loop.rpc().registerMessage(MessageType.REPLICATE, this::handleFrame);
+    loop.rpc().registerMethod(PeerRequests.RESUME_LINK, this::handleResume);
     loop.rpc().registerMethod(PeerRequests.PROBE_LEADER, this::handleProbe);
 
     loop.store()
@@ -231,12 +236,20 @@ public final class FollowerReplicas {
     }
   }
 
+  /** Returns whether the leader of a fenced segment commits only with the local replica. */
+  public boolean isSoleFollower(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica != null && replica.isSole();
+  }
+
   /** Adds a batch that recovery has copied to a fenced replica. */
   public void appendCopiedBatch(StoredSegment stored, BatchView batch) {
     FollowerReplica replica = findReplica(stored.getSegmentId());
     if (replica == null) {
       stored.appendBatch(batch);
     } else {
+      // The leader may not have synced a batch that comes from the other follower.
+      replica.sole = false;
       replica.appendBatch(batch, context.ticker());
     }
   }
@@ -292,7 +305,7 @@ public final class FollowerReplicas {
 
   /** Returns null if the segment is fenced. */
   @Nullable FollowerReplica openReplica(
-      SegmentId segmentId, RangeState state, LeaderStream stream, int slot) {
+      SegmentId segmentId, RangeState state, LeaderStream stream, int slot, boolean catchingUp) {
     if (!checkOpenAllowed(segmentId)) {
       return null;
     }
@@ -300,6 +313,7 @@ public final class FollowerReplicas {
     StoredSegment stored =
         context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
     var replica = new FollowerReplica(state, stored, stream, slot, context.ticker());
+    replica.catchingUp = catchingUp;
     replicasByRange.put(segmentId.rangeId(), replica);
     replica.producers.attachUsage(producerUsage);
     producerUsage.addSnapshotBytes(replica.snapshotBytes);
@@ -323,21 +337,60 @@ public final class FollowerReplicas {
   }
 
   private void handleFrame(RpcChannel channel, ByteBuf payload) {
-    LeaderStream stream = channel.getState(LeaderStream.class, this::createStream);
+    LeaderStream stream =
+        channel.getState(
+            LeaderStream.class,
+            _ -> {
+              throw new MalformedDataException("REPLICATE must follow a RESUME_LINK call");
+            });
     failureTimeout.recordSilence(stream.getSilentTicks());
     receivedBytes += payload.readableBytes();
     stream.handleFrame(payload);
   }
 
-  private LeaderStream createStream(RpcChannel channel) {
+  private void handleResume(RpcCall<ResumeLinkRequest, ResumeLinkResponse> call) {
+    ResumeLinkRequest request = call.getRequest();
+    RpcChannel channel = call.getChannel();
     BrokerIdentity leader = channel.getPeerBroker();
     if (leader == null) {
-      throw new MalformedDataException("REPLICATE must come from the broker that connected");
+      throw new MalformedDataException("RESUME_LINK must come from the broker that connected");
     }
-    var stream = new LeaderStream(context, this, followedRanges, channel, leader);
+    if (!request.getFollower().equals(context.loop().identity())) {
+      call.sendFailure(
+          Failures.create(ErrorCode.REPLICA_UNAVAILABLE, "the link names another incarnation"));
+    } else if (!context.isStoreWritable()) {
+      call.sendFailure(
+          Failures.create(
+              ErrorCode.REPLICA_UNAVAILABLE,
+              "the follower's store has health=" + context.loop().store().getHealth()));
+    } else {
+      LeaderStream stream =
+          channel.getState(
+              LeaderStream.class, _ -> attachStream(channel, leader, request.getLinkId()));
+      call.sendResponse(stream.describeReplicas(request.getLastOpenSequence()));
+    }
+  }
+
+  /** Returns the stream of a link, which from now on receives only from {@code channel}. */
+  private LeaderStream attachStream(RpcChannel channel, BrokerIdentity leader, long linkId) {
+    LeaderStream stream =
+        monitorsByStream.keySet().stream()
+            .filter(known -> known.getLinkId() == linkId && known.getLeader().equals(leader))
+            .findAny()
+            .orElse(null);
+    if (stream == null) {
+      stream = new LeaderStream(context, this, followedRanges, channel, leader, linkId);
+    } else {
+      stream.replaceChannel(channel);
+      stream.streamReplicas().forEach(schedule::removeReplica);
+    }
     var monitor = new LeaderMonitor(context, stream, failureTimeout, schedule);
     monitorsByStream.put(stream, monitor);
-    channel.addCloseListener(_ -> monitor.onConnectionClose());
+    channel.addCloseListener(_ -> {
+      if (monitorsByStream.containsValue(monitor)) {
+        monitor.onConnectionClose();
+      }
+    });
     context.ticker().requestTick();
     return stream;
   }

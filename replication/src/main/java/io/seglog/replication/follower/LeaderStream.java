@@ -1,5 +1,7 @@
 package io.seglog.replication.follower;
 
+import io.seglog.protocol.message.ResumedReplica;
+import io.seglog.protocol.message.ResumeLinkResponse;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
@@ -24,17 +26,19 @@ import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The follower's end of one connection from a leader. */
+/** The follower's end of one link from a leader. It outlives the link's connections. */
 final class LeaderStream {
-  /** The first {@code batchCount} batches are durable once {@code writeSequence} is. */
-  private record UnsyncedFrame(long batchCount, long writeSequence) {}
+  /** Far more than the segments that one loop can lead. */
+  private static final int MAX_SLOT_COUNT = 1 << 24;
+
+  /** The first {@code entryCount} entries are durable once {@code writeSequence} is. */
+  private record UnsyncedFrame(long entryCount, long writeSequence) {}
 
   private final PeerContext context;
   private final FollowerReplicas replicas;
   private final FollowedRanges followedRanges;
-  private final OffsetFeed offsetFeed;
-  private final RpcChannel channel;
   private final BrokerIdentity leader;
+  private final long linkId;
   private final CoalescedTask acknowledgementTask;
   private final BatchView batch = new BatchView();
 
@@ -43,9 +47,12 @@ final class LeaderStream {
 
   private final Queue<UnsyncedFrame> unsyncedFrames = new ArrayDeque<>();
   private final List<SegmentId> unsentRejections = new ArrayList<>();
+  private RpcChannel channel;
+  private OffsetFeed offsetFeed;
+  private long lastOpenSequence;
   private int usedSlotCount;
-  private long receivedBatchCount;
-  private long durableBatchCount;
+  private long receivedEntryCount;
+  private long durableEntryCount;
   private long lastWriteSequence;
   private long pingCount;
   private long silentTicks;
@@ -58,7 +65,9 @@ final class LeaderStream {
       FollowerReplicas replicas,
       FollowedRanges followedRanges,
       RpcChannel channel,
-      BrokerIdentity leader) {
+      BrokerIdentity leader,
+      long linkId) {
+    this.linkId = linkId;
     this.followedRanges = followedRanges;
     offsetFeed = new OffsetFeed(channel);
     this.context = context;
@@ -70,6 +79,58 @@ final class LeaderStream {
 
   BrokerIdentity getLeader() {
     return leader;
+  }
+
+  long getLinkId() {
+    return linkId;
+  }
+
+  int getLocalBrokerId() {
+    return context.loop().identity().getBrokerId();
+  }
+
+  long getLastOpenSequence() {
+    return lastOpenSequence;
+  }
+
+  /** Continues on a new connection, whose counts start at 0. No earlier frame is processed. */
+  void replaceChannel(RpcChannel newChannel) {
+    channel.close();
+    channel = newChannel;
+    OffsetFeed previousFeed = offsetFeed;
+    offsetFeed = new OffsetFeed(newChannel);
+    unsyncedFrames.clear();
+    unsentRejections.clear();
+    receivedEntryCount = 0;
+    durableEntryCount = 0;
+    pingCount = 0;
+    silentTicks = 0;
+    paused = false;
+    usedSlotCount = (int) streamReplicas().count();
+    streamReplicas()
+        .forEach(replica -> {
+          replica.catchingUp = true;
+          followedRanges.releaseReaders(replica);
+        });
+    previousFeed.runCallbacks();
+  }
+
+  /**
+   * A stream without an opening may replace one that this broker has forgotten, so it counts every
+   * opening up to {@code sentOpenSequence} as processed.
+   */
+  ResumeLinkResponse describeReplicas(long sentOpenSequence) {
+    var response =
+        ResumeLinkResponse.newBuilder()
+            .setLastOpenSequence(lastOpenSequence == 0 ? sentOpenSequence : lastOpenSequence);
+    streamReplicas()
+        .forEach(replica ->
+            response.addReplicas(
+                ResumedReplica.newBuilder()
+                    .setOpenSequence(replica.openSequence)
+                    .setSlot(replica.slot)
+                    .setEndOffset(replica.stored.getEndOffset())));
+    return response.build();
   }
 
   long getSilentTicks() {
@@ -112,12 +173,15 @@ final class LeaderStream {
       channel.close();
       return;
     }
-    long previousBatchCount = receivedBatchCount;
+    if (payload.isReadable()) {
+      verifyChecksum(payload);
+    }
+    long previousEntryCount = receivedEntryCount;
     while (payload.isReadable() && channel.isOpen()) {
       handleEntry(payload);
     }
-    if (receivedBatchCount > previousBatchCount) {
-      unsyncedFrames.add(new UnsyncedFrame(receivedBatchCount, lastWriteSequence));
+    if (receivedEntryCount > previousEntryCount) {
+      unsyncedFrames.add(new UnsyncedFrame(receivedEntryCount, lastWriteSequence));
       onStoreChange();
     }
   }
@@ -125,17 +189,17 @@ final class LeaderStream {
   /** Acknowledges what has become durable, and applies the store's backpressure. */
   void onStoreChange() {
     if (!context.isStoreWritable()) {
-      // The leader then rolls every segment of this connection to other brokers.
+      // The resume is refused too, and the leader then rolls the segments to other brokers.
       channel.close();
       return;
     }
     SegmentStore store = context.loop().store();
-    long previousBatchCount = durableBatchCount;
+    long previousEntryCount = durableEntryCount;
     while (!unsyncedFrames.isEmpty()
         && unsyncedFrames.element().writeSequence() <= store.getDurableSequence()) {
-      durableBatchCount = unsyncedFrames.remove().batchCount();
+      durableEntryCount = unsyncedFrames.remove().entryCount();
     }
-    if (durableBatchCount > previousBatchCount) {
+    if (durableEntryCount > previousEntryCount) {
       sendAcknowledgement();
     }
     setPaused(store.isBacklogged() && !unsyncedFrames.isEmpty());
@@ -179,25 +243,56 @@ final class LeaderStream {
     }
   }
 
+  /** One checksum covers all entries, so the batches are not verified one by one. */
+  private static void verifyChecksum(ByteBuf payload) {
+    Frames.requireReadable(payload, ReplicationFrames.CHECKSUM_BYTES, "checksum");
+    int expectedChecksum = payload.readInt();
+    if (ReplicationFrames.computeChecksum(payload, payload.readerIndex()) != expectedChecksum) {
+      throw new MalformedDataException(
+          "replication frame with sizeBytes=" + payload.readableBytes() + " fails its checksum");
+    }
+  }
+
   private void handleEntry(ByteBuf payload) {
     Frames.requireReadable(payload, ReplicationFrames.ENTRY_HEADER_BYTES, "entry header");
     int type = payload.readByte();
     int slot = payload.readInt();
     switch (type) {
       case ReplicationFrames.BATCH -> {
-        applyCommitNotice(findReplica(slot), payload);
-        storeBatch(findReplica(slot), payload);
+        FollowerReplica replica = findReplica(slot);
+        applyCommitNotice(replica, payload);
+        storeBatch(replica, payload);
+        receivedEntryCount++;
       }
-      case ReplicationFrames.BARE_BATCH -> storeBatch(findReplica(slot), payload);
+      case ReplicationFrames.BARE_BATCH -> {
+        storeBatch(findReplica(slot), payload);
+        receivedEntryCount++;
+      }
+      case ReplicationFrames.MISSED -> {
+        storeMissedBatches(slot, payload);
+        receivedEntryCount++;
+      }
+      case ReplicationFrames.CURRENT -> {
+        completeCatchUp(findReplica(slot), payload);
+        receivedEntryCount++;
+      }
+      case ReplicationFrames.SOLE -> markSole(findReplica(slot), true);
+      case ReplicationFrames.REVOKE -> {
+        markSole(findReplica(slot), false);
+        receivedEntryCount++;
+      }
       case ReplicationFrames.COMMIT -> applyCommitNotice(findReplica(slot), payload);
       case ReplicationFrames.START -> applyStartOffset(findReplica(slot), payload);
       case ReplicationFrames.PUBLISHED -> offsetFeed.markPublishing();
-      case ReplicationFrames.OPEN ->
-          openSlot(slot, Frames.readMessage(payload, OpenReplica.parser()));
+      case ReplicationFrames.OPEN -> {
+        openSlot(slot, payload);
+        receivedEntryCount++;
+      }
       case ReplicationFrames.SEAL -> {
         AppliedSeal seal = Frames.readMessage(payload, AppliedSeal.parser());
         closeSlot(slot);
         replicas.applySeal(seal);
+        receivedEntryCount++;
       }
       case ReplicationFrames.DETACH -> closeSlot(slot);
       case ReplicationFrames.PING -> {
@@ -222,39 +317,66 @@ final class LeaderStream {
     }
   }
 
+  private static void completeCatchUp(@Nullable FollowerReplica replica, ByteBuf payload) {
+    applyCommitNotice(replica, payload);
+    applyStartOffset(replica, payload);
+    if (replica != null) {
+      replica.catchingUp = false;
+    }
+  }
+
+  private static void markSole(@Nullable FollowerReplica replica, boolean sole) {
+    if (replica != null) {
+      replica.sole = sole;
+    }
+  }
+
   private static long readOffset(ByteBuf payload) {
     Frames.requireReadable(payload, Long.BYTES, "offset");
     return payload.readLong();
   }
 
+  private void storeMissedBatches(int slot, ByteBuf payload) {
+    Frames.requireReadable(payload, Integer.BYTES, "size of missed batches");
+    int sizeBytes = payload.readInt();
+    Frames.requireReadable(payload, sizeBytes, "missed batches");
+    ByteBuf batches = payload.readSlice(sizeBytes);
+    while (batches.isReadable()) {
+      storeBatch(findReplica(slot), batches);
+    }
+  }
+
   private void storeBatch(@Nullable FollowerReplica replica, ByteBuf payload) {
-    Frames.readVerifiedBatch(payload, batch);
+    Frames.readBatch(payload, batch);
     if (replica != null && replica.stored.isDeleted()) {
       replicas.fenceSegment(replica.segmentId);
     } else if (replica != null) {
       lastWriteSequence = replica.appendBatch(batch, context.ticker());
     }
-    receivedBatchCount++;
   }
 
-  private void openSlot(int slot, OpenReplica request) {
+  private void openSlot(int slot, ByteBuf payload) {
+    Frames.requireReadable(payload, Long.BYTES + 1, "opening");
+    long openSequence = payload.readLong();
+    boolean catchingUp = payload.readBoolean();
+    OpenReplica request = Frames.readMessage(payload, OpenReplica.parser());
     SegmentInfo info = request.getState().getActiveSegment();
     if (info.getReplicasList().indexOf(context.loop().identity()) < 1
         || !info.getReplicas(0).equals(leader)) {
-      // The leader addresses another incarnation, for every segment of this connection.
-      channel.close();
-      return;
+      throw new MalformedDataException("slot=" + slot + " opens a segment of other replicas");
     }
-    if (slot == replicasBySlot.size()) {
+    while (slot >= replicasBySlot.size() && slot < MAX_SLOT_COUNT) {
       replicasBySlot.add(null);
     }
     if (findReplica(slot) != null) {
       throw new MalformedDataException("slot=" + slot + " is opened twice");
     }
     usedSlotCount++;
+    lastOpenSequence = openSequence;
     context.ticker().requestTick();
     var segmentId = new SegmentId(RangeId.fromKey(request.getRange()), info.getEpoch());
-    FollowerReplica replica = replicas.openReplica(segmentId, request.getState(), this, slot);
+    FollowerReplica replica =
+        replicas.openReplica(segmentId, request.getState(), this, slot, catchingUp);
     replicasBySlot.set(slot, replica);
     if (replica == null) {
       rejectSegment(segmentId);
@@ -294,7 +416,7 @@ final class LeaderStream {
     ByteBuf frame =
         channel.allocateMessage(
             MessageType.REPLICATE_ACKNOWLEDGEMENT, ReplicationFrames.ACKNOWLEDGEMENT_HEADER_BYTES);
-    frame.writeLong(durableBatchCount).writeLong(pingCount);
+    frame.writeLong(durableEntryCount).writeLong(pingCount);
     for (SegmentId segmentId : unsentRejections) {
       Frames.writeMessage(frame, segmentId.toKey());
     }

@@ -19,12 +19,14 @@ final class CommitNotices {
 
   private final EventLoop eventLoop;
   private final FollowerLink link;
+  private final LinkConnection connection;
   private final LongAdder extraFrameCount;
-  private final List<ActiveSegment> segments = new ArrayList<>();
+  private final List<ReplicatedSegment> segments = new ArrayList<>();
   private boolean checkScheduled;
   private boolean writtenSinceCheck;
 
-  CommitNotices(PeerContext context, FollowerLink link) {
+  CommitNotices(PeerContext context, FollowerLink link, LinkConnection connection) {
+    this.connection = connection;
     this.link = link;
     eventLoop = context.getEventLoop();
     extraFrameCount =
@@ -33,7 +35,7 @@ final class CommitNotices {
             "Frames sent to followers only for commit notices.");
   }
 
-  void addSegment(ActiveSegment segment) {
+  void addSegment(ReplicatedSegment segment) {
     if (segment.markUnpublished(link)) {
       segments.add(segment);
       scheduleCheck();
@@ -42,7 +44,7 @@ final class CommitNotices {
 
   /** Ends {@code frame} with one entry per segment that has committed since the last frame. */
   void writeEntries(ByteBuf frame) {
-    for (ActiveSegment segment : segments) {
+    for (ReplicatedSegment segment : segments) {
       if (segment.clearUnpublished(link)) {
         frame
             .writeByte(ReplicationFrames.COMMIT)
@@ -69,7 +71,7 @@ final class CommitNotices {
     }
     if (writtenSinceCheck) {
       scheduleCheck();
-    } else if (link.requestFrame()) {
+    } else if (connection.requestFrame()) {
       extraFrameCount.increment();
     }
   }

@@ -7,7 +7,7 @@ import io.seglog.replication.AppendListener;
 import org.jspecify.annotations.Nullable;
 
 /** A batch on its way to three disks, or a retry that waits for its original to commit. */
-final class PendingAppend {
+final class PendingAppend implements SentEntry {
   final ActiveSegment segment;
   final long baseOffset;
   final long maxTimestamp;
@@ -21,9 +21,6 @@ final class PendingAppend {
   /** The position of the batch among the writes of the local store. */
   long writeSequence;
 
-  /** Bit i is set once replica i has made the batch durable. */
-  int durableReplicaMask;
-
   /** The segment's next uncommitted append. */
   @Nullable PendingAppend next;
 
@@ -36,6 +33,25 @@ final class PendingAppend {
     maxTimestamp = batch.getMaxTimestamp();
     recordCount = batch.getRecordCount();
     sizeBytes = batch.getSizeBytes();
+  }
+
+  long getEndOffset() {
+    return baseOffset + recordCount;
+  }
+
+  @Override
+  public void onAcknowledged(FollowerLink link) {
+    segment.onFollowerDurable(link, getEndOffset());
+  }
+
+  @Override
+  public void onDiscarded() {
+    segment.addMissedBytes(sizeBytes);
+  }
+
+  @Override
+  public int getBatchBytes() {
+    return sizeBytes;
   }
 
   AppendListener takeListener() {

@@ -32,7 +32,7 @@ final class SlowDiskDetector {
               : Math.min(totalLagTicks + sampleLagTicks, 2 * REQUIRED_TOTAL_LAG_TICKS);
       sampleLagTicks = 0;
       sample = newestUnsynced;
-    } else if (Integer.bitCount(sample.durableReplicaMask) == 2) {
+    } else if (sample.segment.getCommitOffset() > sample.baseOffset) {
       sampleLagTicks++;
     }
   }

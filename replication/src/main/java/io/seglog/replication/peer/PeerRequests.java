@@ -1,5 +1,7 @@
 package io.seglog.replication.peer;
 
+import io.seglog.protocol.message.ResumeLinkResponse;
+import io.seglog.protocol.message.ResumeLinkRequest;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -48,6 +50,11 @@ public final class PeerRequests {
   public static final RpcMethod<ProbeLeaderRequest, ProbeLeaderResponse> PROBE_LEADER =
       new RpcMethod<>(
           MessageType.PROBE_LEADER, ProbeLeaderRequest.parser(), ProbeLeaderResponse.parser());
+
+  /** Sent by a leader at the start of a replication connection. */
+  public static final RpcMethod<ResumeLinkRequest, ResumeLinkResponse> RESUME_LINK =
+      new RpcMethod<>(
+          MessageType.RESUME_LINK, ResumeLinkRequest.parser(), ResumeLinkResponse.parser());
 
   /** Sent by a follower on a replication connection, once it has a reader. */
   public static final RpcMethod<Empty, Empty> PUBLISH_OFFSETS =

@@ -40,6 +40,10 @@ public final class Ticker {
     return Math.ceilDiv(durationNanos, TICK_NANOS);
   }
 
+  public static long convertToNanos(long durationTicks) {
+    return durationTicks * TICK_NANOS;
+  }
+
   public void addTask(Task task) {
     tasks.add(task);
   }

@@ -27,6 +27,9 @@ final class FenceQuorum {
   private final long[] endOffsets;
   private final long baseOffset;
 
+  /** The replica that has replied as the sole follower, or -1. */
+  private int soleIndex = -1;
+
   FenceQuorum(SegmentInfo segment) {
     replicas = segment.getReplicasList();
     baseOffset = segment.getBaseOffset();
@@ -56,6 +59,19 @@ final class FenceQuorum {
     endOffsets[index] = Math.max(baseOffset, reply.endOffset());
   }
 
+  /** Records that the original at {@code index} had a {@code SOLE} mark when it replied. */
+  void recordSoleFollower(int index) {
+    soleIndex = index;
+  }
+
+  /**
+   * Returns whether the leader has not replied, but is known to have synced every batch below
+   * {@code endOffset}, because it sends a sole follower nothing before that.
+   */
+  boolean isSyncedBySilentLeader(long endOffset) {
+    return hasSoleReply() && replies[0] == Reply.MISSING && endOffset <= endOffsets[soleIndex];
+  }
+
   void recordLoss(int index) {
     replies[index] = Reply.LOST;
   }
@@ -63,10 +79,10 @@ final class FenceQuorum {
   /**
    * Returns whether no further batch can commit, and {@link #getEndOffset} covers each that did. A
    * commit takes two replicas, so either all but one original replied, or every replica replied and
-   * at most one of them has lost data.
+   * at most one of them has lost data. Every commit also takes the sole follower, if there is one.
    */
   boolean isReached() {
-    return countReplies(Reply.ORIGINAL) >= replicas.size() - 1
+    return hasSoleReply() || countReplies(Reply.ORIGINAL) >= replicas.size() - 1
         || (hasAllReplies() && countReplies(Reply.LOST) <= 1);
   }
 
@@ -105,9 +121,13 @@ final class FenceQuorum {
       return replies.length;
     }
     int lostIndex = Arrays.asList(replies).indexOf(Reply.LOST);
-    return lostIndex >= 0
-        ? lostIndex
-        : listHolderIndexes().stream().filter(index -> index != localIndex).toList().getLast();
+    List<Integer> others =
+        listHolderIndexes().stream().filter(index -> index != localIndex).toList();
+    if (lostIndex >= 0) {
+      return lostIndex;
+    }
+    // Only a sole follower has a quorum without other holders. The other follower is behind.
+    return others.isEmpty() ? ReplicaSet.FULL_SIZE - localIndex : others.getLast();
   }
 
   /** Returns the replicas that reported batches, including those that count as lost by damage. */
@@ -133,6 +153,10 @@ final class FenceQuorum {
       }
     }
     return brokerIds;
+  }
+
+  private boolean hasSoleReply() {
+    return soleIndex >= 0 && replies[soleIndex] == Reply.ORIGINAL;
   }
 
   private int countReplies(Reply reply) {

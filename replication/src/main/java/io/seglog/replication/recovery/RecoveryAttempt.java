@@ -80,6 +80,9 @@ final class RecoveryAttempt {
             index,
             recoveries.tails.describeReplica(segmentId),
             recoveries.isDirectoryProvisional());
+        if (recoveries.followers.isSoleFollower(segmentId)) {
+          quorum.recordSoleFollower(index);
+        }
       } else {
         pendingFenceCount++;
         context

@@ -43,6 +43,9 @@ record SecondCopy(
         shortIndexes.add(index);
       }
     }
+    if (quorum.isSyncedBySilentLeader(seal.getEndOffset())) {
+      markComplete(0);
+    }
     copyToNextReplica(shortIndexes);
   }
 

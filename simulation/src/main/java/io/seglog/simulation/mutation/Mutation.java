@@ -5,9 +5,9 @@ public enum Mutation {
   ACKNOWLEDGE_BEFORE_FSYNC("storage", "log/LogFileWriter", ", OpenOption.SYNC_WRITES", ""),
   ACKNOWLEDGE_ON_ONE_REPLICA(
       "replication",
-      "leader/ActiveSegment",
-      "Integer.bitCount(append.durableReplicaMask) == QUORUM_SIZE",
-      "Integer.bitCount(append.durableReplicaMask) == 1"),
+      "leader/ReplicatedSegment",
+      "long quorumOffset = computeQuorumOffset();",
+      "long quorumOffset = Math.max(localDurableOffset, computeQuorumOffset());"),
   SKIP_FENCE(
       "replication",
       "follower/FollowerReplicas",

@@ -3,6 +3,9 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.replication.peer.PeerRequests;
+import io.seglog.protocol.message.ResumeLinkRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.seglog.client.admin.AdminCore;
@@ -118,9 +121,19 @@ class ListenerFuzzTest {
     for (int round = 0; round < ROUND_COUNT; round++) {
       RpcChannel channel =
           rpc.openChannel(new Endpoint(Endpoint.ofControlLoop(receiver.info()).address(), 1));
+      channel.call(
+          PeerRequests.RESUME_LINK,
+          ResumeLinkRequest.newBuilder().setLinkId(round).setFollower(receiver.identity()).build(),
+          PeerRequests.TIMEOUT_NANOS,
+          _ -> {});
       ByteBuf frame = channel.allocateMessage(MessageType.REPLICATE, 64);
+      int checksumIndex = frame.writerIndex();
+      int entriesIndex = frame.writeInt(0).writerIndex();
       for (int count = sampler.drawInteger(1, 64); count > 0; count--) {
         frame.writeByte(sampler.drawBoolean(0.6) ? 0 : drawByte());
+      }
+      if (sampler.drawBoolean(0.9)) {
+        frame.setInt(checksumIndex, ReplicationFrames.computeChecksum(frame, entriesIndex));
       }
       channel.sendMessage(frame);
       runRound();
