@@ -3,12 +3,12 @@ package io.seglog.replication;
 import static io.seglog.replication.testing.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.replication.testing.TestShard;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
+import io.seglog.replication.testing.TestShard;
 import org.junit.jupiter.api.BeforeEach;
 
 /** Three brokers with one active segment, on which all of them have stored batch 0. */

@@ -33,9 +33,7 @@ final class BackpressureTest {
     appendContinuously();
     cluster.runForMillis(1200);
 
-    assertThat(leader.getMetric("replication_held_links"))
-        .as("before the silence timeout")
-        .isOne();
+    assertThat(leader.getMetric("replication_held_links")).as("before the silence timeout").isOne();
     assertThat(leader.getMetric("replication_leader_seals")).isZero();
     assertThat(results).allMatch(Result::isSuccess);
   }

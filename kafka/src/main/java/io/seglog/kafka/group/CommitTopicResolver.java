@@ -137,6 +137,9 @@ final class CommitTopicResolver {
   }
 
   private Errors authorizeName(OffsetCommitRequestTopic topic, String name) {
+    if (name.isEmpty()) {
+      return Errors.UNKNOWN_TOPIC_ID;
+    }
     TopicAuthorizer authorizer = connection.getAuthorizer();
     if (authorizer != null && authorizer.checkName(Permission.READ, name).isFailure()) {
       return Errors.TOPIC_AUTHORIZATION_FAILED;

@@ -83,7 +83,10 @@ final class FollowedRange extends ObservedRange {
   /** Continues with {@code successor} if that needs no round trip to its leader. */
   void followSuccessor(FollowerReplica successor) {
     long baseOffset = successor.stored.getBaseOffset();
-    if (hasListeners() && !successor.catchingUp && successor.stream.isPublishing() && baseOffset >= getCommitOffset()) {
+    if (hasListeners()
+        && !successor.catchingUp
+        && successor.stream.isPublishing()
+        && baseOffset >= getCommitOffset()) {
       startReadLease();
       retireActiveSegment(replica.stored);
       successor.startOffset = Math.max(successor.startOffset, replica.startOffset);

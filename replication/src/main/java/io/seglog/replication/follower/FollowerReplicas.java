@@ -1,21 +1,21 @@
 package io.seglog.replication.follower;
 
-import io.seglog.protocol.message.ResumeLinkResponse;
-import io.seglog.protocol.message.ResumeLinkRequest;
-import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.Failures;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ProbeLeaderRequest;
 import io.seglog.protocol.message.ProbeLeaderResponse;
 import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.ResumeLinkRequest;
+import io.seglog.protocol.message.ResumeLinkResponse;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReadableRange;
@@ -43,9 +43,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The active segments that one data loop follows, at most one per range, and its fences.
  *
- * <p>A leader never repeats an opening that the follower may have processed. A
- * replica that was opened and then dropped is thus fenced for good at no cost in memory. Only a
- * fence that finds no open replica needs an entry, because the opening may still be in flight.
+ * <p>A leader never repeats an opening that the follower may have processed. A replica that was
+ * opened and then dropped is thus fenced for good at no cost in memory. Only a fence that finds no
+ * open replica needs an entry, because the opening may still be in flight.
  */
 public final class FollowerReplicas {
   /** Connects followers to the code that seals segments. */

@@ -1,7 +1,5 @@
 package io.seglog.replication.follower;
 
-import io.seglog.protocol.message.ResumedReplica;
-import io.seglog.protocol.message.ResumeLinkResponse;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
@@ -12,6 +10,8 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.OpenReplica;
+import io.seglog.protocol.message.ResumeLinkResponse;
+import io.seglog.protocol.message.ResumedReplica;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;

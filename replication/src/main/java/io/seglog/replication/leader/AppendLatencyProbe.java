@@ -33,7 +33,8 @@ final class AppendLatencyProbe {
     }
     long nowNanos = clock.getNanoTime();
     long latencyNanos = nowNanos - startNanos;
-    if (timedAppend.segment.getCommitOffset() > timedAppend.baseOffset || latencyNanos > WINDOW_NANOS) {
+    if (timedAppend.segment.getCommitOffset() > timedAppend.baseOffset
+        || latencyNanos > WINDOW_NANOS) {
       timedAppend = null;
       if (latencyNanos >= maxLatencyNanos || nowNanos - maxLatencyEndNanos > WINDOW_NANOS) {
         maxLatencyNanos = latencyNanos;

@@ -1,10 +1,10 @@
 package io.seglog.replication.leader;
 
-import io.seglog.replication.peer.Ticker;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.placement.FailureDomains;
 import io.seglog.membership.placement.FailureDomains.Colocation;
+import io.seglog.replication.peer.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -80,7 +80,9 @@ final class LinkCatchUp {
     return waitingSlots.isEmpty() && deferredSlots.isEmpty() && readCount == 0;
   }
 
-  /** Grants twice {@code missedBytes}, the new backlog of this tick, so that the backlog shrinks. */
+  /**
+   * Grants twice {@code missedBytes}, the new backlog of this tick, so that the backlog shrinks.
+   */
   void onTick(long missedBytes) {
     budgetBytes = Math.min(budgetBytes, 0) + BASE_BYTES_PER_TICK + 2 * missedBytes;
     waitingSlots.addAll(deferredSlots);

@@ -1,7 +1,5 @@
 package io.seglog.replication.peer;
 
-import io.seglog.protocol.message.ResumeLinkResponse;
-import io.seglog.protocol.message.ResumeLinkRequest;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +23,8 @@ import io.seglog.protocol.message.ProbeLeaderResponse;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.RecoverRequest;
+import io.seglog.protocol.message.ResumeLinkRequest;
+import io.seglog.protocol.message.ResumeLinkResponse;
 import io.seglog.protocol.message.SealNotice;
 import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.SegmentInfo;

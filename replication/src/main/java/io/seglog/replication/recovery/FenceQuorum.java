@@ -82,7 +82,8 @@ final class FenceQuorum {
    * at most one of them has lost data. Every commit also takes the sole follower, if there is one.
    */
   boolean isReached() {
-    return hasSoleReply() || countReplies(Reply.ORIGINAL) >= replicas.size() - 1
+    return hasSoleReply()
+        || countReplies(Reply.ORIGINAL) >= replicas.size() - 1
         || (hasAllReplies() && countReplies(Reply.LOST) <= 1);
   }
 
