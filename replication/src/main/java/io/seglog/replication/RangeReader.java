@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.runtime.network.SharedBuffer;
 import java.util.function.Consumer;
 
 /**
@@ -28,15 +29,16 @@ public interface RangeReader {
 
   /**
    * Appends committed batches from the tail cache to {@code destination}, and returns the offset
-   * after the last one. Returns {@code offset} if nothing is cached or committed there.
+   * after the last one. Returns {@code offset} if nothing is cached or committed there. A {@link
+   * SharedBuffer} gets large batches by reference.
    */
   long readCachedBatches(ReadableRange range, long offset, int maxBytes, ByteBuf destination);
 
   /**
    * Reads from a local replica or, if it is absent or damaged, from another broker. The buffer is
-   * empty at the commit offset, and valid only during the callback. {@code OFFSET_OUT_OF_RANGE} is
-   * reported only by the leader, after a follower or the shard has confirmed it. A follower
-   * redirects.
+   * empty at the commit offset, and valid only during the callback unless it is a {@link
+   * SharedBuffer} that is retained. {@code OFFSET_OUT_OF_RANGE} is reported only by the leader,
+   * after a follower or the shard has confirmed it. A follower redirects.
    */
   void readBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback);

@@ -8,6 +8,7 @@ import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.ReadBufferPool;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.format.SegmentEvent;
@@ -49,6 +50,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   final SharedLog log;
   final ReadScheduler reads;
   final BatchRun appendedRun = new BatchRun();
+  private final ReadBufferPool readBuffers;
   private final Inventory inventory;
   private final DiskWorker maintenanceWorker;
   private final LogIndexer indexer;
@@ -73,12 +75,15 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     this.context = context;
     inventory = recoveredStore.inventory();
     this.maintenanceWorker = maintenanceWorker;
-    cache = new TailCache(new PageAllocator(context, maintenanceWorker), context.limits());
+    readBuffers = new ReadBufferPool(context.environment().allocator(), context.limits());
+    cache =
+        new TailCache(new PageAllocator(context, maintenanceWorker), readBuffers, context.limits());
     log = new SharedLog(context, inventory, cache, maintenanceWorker, this);
     reads =
         new ReadScheduler(
             context,
             inventory.files,
+            readBuffers,
             new DiskPacer(context, log),
             this::markDamaged,
             this::handleReadError);
@@ -111,6 +116,14 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     memory.addSource(MemoryKind.CHECKPOINT_RESERVE, inventory::estimateCheckpointBytes);
     metrics.registerGauge(
         "storage_cache_bytes", "Memory of the tail caches.", cache::getAllocatedBytes);
+    metrics.registerGauge(
+        "storage_lent_cache_bytes",
+        "Pages of the tail caches that unsent responses refer to.",
+        cache::getLentBytes);
+    metrics.registerGauge(
+        "storage_read_buffer_bytes",
+        "Pooled memory for the results of large reads.",
+        readBuffers::getAllocatedBytes);
   }
 
   @Override
@@ -224,6 +237,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     Runnable releaseMemory =
         () -> {
           cache.releasePages();
+          readBuffers.close();
           inventory.files.getFiles().forEach(DataFile::releaseIndexBuilder);
           inventory.files.unusedFiles.forEach(DataFile::releaseIndexBuilder);
           callback.run();
@@ -268,6 +282,8 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
 
   private void handleTick() {
     reads.handleTick();
+    cache.handleTick();
+    readBuffers.handleTick();
     if (log.isStopped()) {
       return;
     }

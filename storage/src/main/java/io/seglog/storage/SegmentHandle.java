@@ -1,9 +1,11 @@
 package io.seglog.storage;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.runtime.network.SharedBuffer;
 import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.BatchRun;
@@ -102,8 +104,11 @@ final class SegmentHandle implements StoredSegment {
   @Override
   public long readCachedBatches(long offset, long limitOffset, int maxBytes, ByteBuf destination) {
     long address = findCachedBatch(offset, limitOffset);
-    return address == TailCache.NO_ADDRESS
-        ? offset
+    if (address == TailCache.NO_ADDRESS) {
+      return offset;
+    }
+    return destination instanceof SharedBuffer references
+        ? store.cache.shareBatches(address, limitOffset, maxBytes, references)
         : store.cache.copyBatches(address, limitOffset, maxBytes, destination);
   }
 
@@ -115,37 +120,46 @@ final class SegmentHandle implements StoredSegment {
       boolean urgent,
       Consumer<Result<ByteBuf>> callback) {
     ReadScheduler.Kind kind = urgent ? ReadScheduler.Kind.URGENT : ReadScheduler.Kind.ORDINARY;
-    readCacheOrDisk(offset, limitOffset, maxBytes, kind, Long.MAX_VALUE, callback);
+    readCacheOrDisk(
+        new ReadScheduler.Request(
+            replica,
+            offset,
+            limitOffset,
+            maxBytes,
+            kind,
+            Long.MAX_VALUE,
+            /* shared= */ false,
+            callback));
   }
 
   @Override
-  public void tryReadBatches(
+  public void readSharedBatches(
       long offset,
       long limitOffset,
       int maxBytes,
       long maxQueueNanos,
       Consumer<Result<ByteBuf>> callback) {
     readCacheOrDisk(
-        offset, limitOffset, maxBytes, ReadScheduler.Kind.ORDINARY, maxQueueNanos, callback);
+        new ReadScheduler.Request(
+            replica,
+            offset,
+            limitOffset,
+            maxBytes,
+            ReadScheduler.Kind.ORDINARY,
+            maxQueueNanos,
+            /* shared= */ true,
+            callback));
   }
 
-  private void readCacheOrDisk(
-      long offset,
-      long limitOffset,
-      int maxBytes,
-      ReadScheduler.Kind kind,
-      long maxQueueNanos,
-      Consumer<Result<ByteBuf>> callback) {
-    long address = findCachedBatch(offset, limitOffset);
-    if (address == TailCache.NO_ADDRESS) {
-      store.reads.submitRead(
-          new ReadScheduler.Request(
-              replica, offset, limitOffset, maxBytes, kind, maxQueueNanos, callback));
+  private void readCacheOrDisk(ReadScheduler.Request request) {
+    if (findCachedBatch(request.offset(), request.limitOffset()) == TailCache.NO_ADDRESS) {
+      store.reads.submitRead(request);
       return;
     }
-    ByteBuf batches = store.context.environment().allocator().buffer();
-    store.cache.copyBatches(address, limitOffset, maxBytes, batches);
-    callback.accept(Result.ofValue(batches));
+    ByteBufAllocator allocator = store.context.environment().allocator();
+    ByteBuf batches = request.shared() ? new SharedBuffer(allocator) : allocator.buffer();
+    readCachedBatches(request.offset(), request.limitOffset(), request.maxBytes(), batches);
+    request.callback().accept(Result.ofValue(batches));
     batches.release();
   }
 
@@ -165,6 +179,7 @@ final class SegmentHandle implements StoredSegment {
                         maxBytes,
                         ReadScheduler.Kind.SCRUB,
                         Long.MAX_VALUE,
+                        /* shared= */ false,
                         callback))));
   }
 

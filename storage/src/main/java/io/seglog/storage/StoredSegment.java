@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.runtime.network.SharedBuffer;
 import java.util.function.Consumer;
 
 /**
@@ -45,7 +46,8 @@ public interface StoredSegment {
 
   /**
    * Appends batches from the tail cache to {@code destination}, and returns the offset after the
-   * last one. Returns {@code offset} if the first batch is not cached.
+   * last one. Returns {@code offset} if the first batch is not cached. A {@link SharedBuffer} gets
+   * large batches by reference.
    */
   long readCachedBatches(long offset, long limitOffset, int maxBytes, ByteBuf destination);
 
@@ -71,10 +73,11 @@ public interface StoredSegment {
       Consumer<Result<ByteBuf>> callback);
 
   /**
-   * Like {@link #readBatches}, but fails with {@code OVERLOADED} after {@code maxQueueNanos} in the
-   * queue. A busy disk would otherwise serve only reads whose callers have timed out.
+   * Like {@link #readBatches}, for batches that will be sent: the result may be a {@link
+   * SharedBuffer}. Fails with {@code OVERLOADED} after {@code maxQueueNanos} in the queue. A busy
+   * disk would otherwise serve only reads whose callers have timed out.
    */
-  void tryReadBatches(
+  void readSharedBatches(
       long offset,
       long limitOffset,
       int maxBytes,

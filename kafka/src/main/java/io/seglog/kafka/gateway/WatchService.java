@@ -21,6 +21,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.memory.MemoryKind;
+import io.seglog.runtime.network.SharedBuffer;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import java.util.LinkedHashMap;
@@ -107,7 +108,7 @@ final class WatchService {
 
   private void readBatches(
       ReadableRange range, ReadWatch request, Consumer<Result<ByteBuf>> callback) {
-    ByteBuf batches = environment.allocator().buffer();
+    ByteBuf batches = new SharedBuffer(environment.allocator());
     reader.readCachedBatches(range, request.getOffset(), request.getMaxBytes(), batches);
     if (batches.isReadable()) {
       callback.accept(Result.ofValue(batches));

@@ -92,6 +92,11 @@ public final class SubscriptionFrames {
     return frame.writeByte(BATCHES).writeInt(subscriptionId).writeInt(0).writerIndex();
   }
 
+  /** Starts an entry that {@code sizeBytes} of batches must follow. */
+  public static void writeBatchesHeader(ByteBuf frame, int subscriptionId, int sizeBytes) {
+    frame.setInt(beginBatches(frame, subscriptionId) - Integer.BYTES, sizeBytes);
+  }
+
   /** Completes the entry, or removes it if it is empty. Returns the size of its batches. */
   public static int endBatches(ByteBuf frame, int batchesIndex) {
     int sizeBytes = frame.writerIndex() - batchesIndex;

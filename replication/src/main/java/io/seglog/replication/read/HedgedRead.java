@@ -36,7 +36,12 @@ final class HedgedRead {
   }
 
   void readBatches(long offset, long limitOffset, int maxBytes) {
-    localReplica.readBatches(offset, limitOffset, maxBytes, this::handleLocalResult);
+    localReplica.readSharedBatches(
+        offset,
+        limitOffset,
+        maxBytes,
+        /* maxQueueNanos= */ Long.MAX_VALUE,
+        this::handleLocalResult);
     if (!completed && !localReadFailed) {
       scheduleCheck();
     }

@@ -52,7 +52,7 @@ final class LocalReplicaReader {
     } else {
       long scanOffset =
           request.hasMinTimestamp() ? segment.findScanOffset(request.getMinTimestamp()) : 0;
-      segment.tryReadBatches(
+      segment.readSharedBatches(
           Math.clamp(scanOffset, request.getOffset(), limitOffset - 1),
           limitOffset,
           maxBytes,

@@ -3,6 +3,8 @@ package io.seglog.runtime.rpc;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.MessageType;
 import io.seglog.runtime.loop.CoalescedTask;
+import io.seglog.runtime.network.SharedBuffer;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +39,18 @@ public final class MessageBatcher {
       frame = channel.allocateMessage(type, capacityBytes);
     }
     return frame;
+  }
+
+  /**
+   * Continues the entry of {@link #beginEntry} with the readable bytes of {@code source}. If they
+   * are added by reference, that sends the frame.
+   */
+  public void endEntry(ByteBuf source) {
+    ByteBuf extendedFrame = SharedBuffer.appendToFrame(Objects.requireNonNull(frame), source);
+    if (SharedBuffer.isReferenceable(source)) {
+      frame = null;
+      channel.sendMessage(extendedFrame);
+    }
   }
 
   public int getAllocatedBytes() {

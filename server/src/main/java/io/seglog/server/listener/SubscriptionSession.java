@@ -165,16 +165,14 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     unreportedBytes = 0;
   }
 
-  /** Ends a push entry, charges it to the budget and the credit, and returns its batches' size. */
-  private int finishBatches(ByteBuf frame, int batchesIndex, int allocatedBytes) {
-    int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+  /** Charges a complete push entry to the budget and the credit. */
+  private void chargeBatches(int sizeBytes, int allocatedBytes) {
     budget.countFrameGrowth(pushes, allocatedBytes);
     creditBytes -= sizeBytes;
     if (quota != null) {
       quota.chargeBytes(sizeBytes);
     }
     unreportedBytes += sizeBytes;
-    return sizeBytes;
   }
 
   private final class Subscription implements ReadableRange.Listener {
@@ -248,7 +246,8 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       } else {
         nextOffset = endOffset;
       }
-      int sizeBytes = finishBatches(frame, batchesIndex, allocatedBytes);
+      int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
+      chargeBatches(sizeBytes, allocatedBytes);
       if (sizeBytes > 0 || source.isAtEnd(nextOffset)) {
         scheduleUnlessAtEnd(source);
       } else {
@@ -312,17 +311,18 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       if (result.isFailure()) {
         endWithFailure(result.getFailure());
       } else if (range != null) {
-        pushBatches(result.getValue().slice());
+        if (result.getValue().isReadable()) {
+          pushBatches(result.getValue());
+        }
         scheduleUnlessAtEnd(range);
       }
     }
 
     private void pushBatches(ByteBuf batches) {
       int allocatedBytes = pushes.getAllocatedBytes();
-      ByteBuf frame = pushes.beginEntry();
-      int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
-      frame.writeBytes(batches, 0, batches.readableBytes());
-      finishBatches(frame, batchesIndex, allocatedBytes);
+      SubscriptionFrames.writeBatchesHeader(pushes.beginEntry(), id, batches.readableBytes());
+      pushes.endEntry(batches);
+      chargeBatches(batches.readableBytes(), allocatedBytes);
       nextOffset = Frames.findEndOffset(batches, nextOffset);
     }
 

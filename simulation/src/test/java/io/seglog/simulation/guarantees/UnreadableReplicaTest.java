@@ -112,7 +112,7 @@ class UnreadableReplicaTest {
           for (int count = 0; count < 2000; count++) {
             replica.readBatches(0, replica.getEndOffset(), 1, _ -> {});
           }
-          replica.tryReadBatches(
+          replica.readSharedBatches(
               0,
               replica.getEndOffset(),
               1,

@@ -1,6 +1,7 @@
 package io.seglog.storage.context;
 
 import io.seglog.runtime.disk.Disk;
+import io.seglog.storage.format.Frame;
 
 /**
  * The sizes and timeouts of one store, derived from the broker settings.
@@ -66,5 +67,24 @@ public record StoreLimits(
   /** Returns the cost of the reads that one worker may queue in front of a group commit. */
   public int getMaxReadBytes() {
     return Math.clamp(cacheBytes / 16, 16 << 10, 256 << 10);
+  }
+
+  /** Returns the size of one read request while no group commit can queue behind it. */
+  public int getMaxIdleReadBytes() {
+    return 4 * getMaxReadBytes();
+  }
+
+  /** Returns the size of a pooled buffer, which has room for the partial chunks at both ends. */
+  int getReadBufferBytes() {
+    return Frame.alignToBlock(getMaxIdleReadBytes() + getMaxReadBytes());
+  }
+
+  int getMaxReadBufferCount() {
+    return Math.clamp(cacheBytes / 8 / getReadBufferBytes(), 0, 256);
+  }
+
+  /** Returns the size of the cache pages of which readers may hold slices. */
+  public long getMaxLentBytes() {
+    return cacheBytes / 4;
   }
 }

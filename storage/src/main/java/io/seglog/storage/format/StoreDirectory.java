@@ -115,7 +115,7 @@ public record StoreDirectory(Disk disk, String path) {
     disk.syncDirectory(path);
   }
 
-  private DiskFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
+  DiskFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
     return new BadSectorMaskingFile(disk.openFile(filePath, options), disk, filePath);
   }
 

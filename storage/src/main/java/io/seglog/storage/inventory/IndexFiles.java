@@ -7,6 +7,7 @@ import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreMetrics;
 import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.OpenFiles;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.index.Extent;
@@ -87,6 +88,14 @@ public final class IndexFiles {
 
   /** Queries the index of a file that may be incomplete. */
   public <T> T queryIndex(DataFile file, Query<FileIndex, T> query) throws IOException {
+    try (var openFiles = new OpenFiles(directory)) {
+      return queryIndex(file, openFiles, query);
+    }
+  }
+
+  /** As {@link #queryIndex(DataFile, Query)}, but leaves the index file in {@code openFiles}. */
+  public <T> T queryIndex(DataFile file, OpenFiles openFiles, Query<FileIndex, T> query)
+      throws IOException {
     IndexBuilder builder = file.indexBuilder;
     if (builder != null) {
       synchronized (builder) {
@@ -95,14 +104,21 @@ public final class IndexFiles {
         }
       }
     }
-    return queryIndexFile(file, query::queryIndex);
+    return queryIndexFile(file, openFiles, query::queryIndex);
   }
 
   public <T> T queryIndexFile(DataFile file, Query<IndexFile, T> query) throws IOException {
+    try (var openFiles = new OpenFiles(directory)) {
+      return queryIndexFile(file, openFiles, query);
+    }
+  }
+
+  private <T> T queryIndexFile(DataFile file, OpenFiles openFiles, Query<IndexFile, T> query)
+      throws IOException {
     try {
-      return runQuery(file, query);
+      return runQuery(file, openFiles, query);
     } catch (MalformedDataException | NoSuchFileException e) {
-      return repairAndQuery(file, query);
+      return repairAndQuery(file, openFiles, query);
     }
   }
 
@@ -118,27 +134,29 @@ public final class IndexFiles {
     }
   }
 
-  private <T> T runQuery(DataFile dataFile, Query<IndexFile, T> query) throws IOException {
+  private <T> T runQuery(DataFile dataFile, OpenFiles openFiles, Query<IndexFile, T> query)
+      throws IOException {
     long number = dataFile.name.number();
     FileType type = unpublishedNumbers.contains(number) ? FileType.PARTIAL_INDEX : FileType.INDEX;
-    try (DiskFile file = directory.openFile(number, type)) {
-      return query.queryIndex(new IndexFile(file, number));
-    }
+    DiskFile file = openFiles.getFile(directory.getFilePath(number, type), /* direct= */ false);
+    return query.queryIndex(new IndexFile(file, number));
   }
 
   /** The lock bounds the memory to one data file. Its previous holder may have done the repair. */
-  private synchronized <T> T repairAndQuery(DataFile file, Query<IndexFile, T> query)
-      throws IOException {
+  private synchronized <T> T repairAndQuery(
+      DataFile file, OpenFiles openFiles, Query<IndexFile, T> query) throws IOException {
     String path = directory.getFilePath(file.name.number(), FileType.INDEX);
     try {
-      return runQuery(file, query);
+      openFiles.close();
+      return runQuery(file, openFiles, query);
     } catch (MalformedDataException | NoSuchFileException e) {
       LOGGER.warn("Rebuilding {}: {}", path, e.toString());
     }
     try {
       metrics.rebuiltIndexes.increment();
       buildIndex(file);
-      return runQuery(file, query);
+      openFiles.close();
+      return runQuery(file, openFiles, query);
     } catch (MalformedDataException e) {
       throw new IOException("cannot use the rebuilt " + path + ": " + e.getMessage(), e);
     }

@@ -14,6 +14,10 @@ final class CachePage {
   /** The whole buffer in the native byte order, for absolute access from any thread. */
   final ByteBuffer view;
 
+  // The state of PageLender.
+  boolean lent;
+  boolean evictedWhileLent;
+
   private int holderCount = 1;
 
   CachePage(ByteBuf buffer) {

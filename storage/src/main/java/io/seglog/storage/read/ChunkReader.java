@@ -2,10 +2,10 @@ package io.seglog.storage.read;
 
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
-import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.Checksums;
 import io.seglog.storage.format.Frame;
+import io.seglog.storage.format.OpenFiles;
 import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.inventory.DataFile;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import java.util.List;
 
 /**
  * Reads and verifies a set of chunks of one data file on a worker, with one request for nearby
- * chunks. It allocates nothing per chunk, and keeps no file open between calls.
+ * chunks. It allocates nothing per chunk.
  */
 public final class ChunkReader {
   /** Reading a gap of this size costs an SSD about as much as one more request. */
@@ -40,9 +40,8 @@ public final class ChunkReader {
     void handleDamage(long segmentNumber, int destinationIndex, int payloadBytes);
   }
 
-  /** Where the payloads go, and the memory through which they are read. */
-  public record Target(
-      ByteBuffer payloads, AlignedBuffer regionBuffer, DamageHandler damageHandler) {}
+  /** Where the chunks go, and the files of the calling thread. */
+  public record Target(ChunkTarget chunks, DamageHandler damageHandler, OpenFiles openFiles) {}
 
   final DataFile dataFile;
   private final StoreContext context;
@@ -89,13 +88,14 @@ public final class ChunkReader {
     return requestCount;
   }
 
-  /** Copies the next chunks with sequential direct reads that cost about {@code maxCostBytes}. */
-  public void copyNextChunks(Target target, long maxCostBytes) throws IOException {
+  /** Reads the next chunks with sequential direct requests that cost about {@code maxCostBytes}. */
+  public void readNextChunks(Target target, long maxCostBytes) throws IOException {
     sortChunks();
-    try (DiskFile file = context.directory().openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
+    try {
+      DiskFile file = openFile(target, /* direct= */ true);
       for (long costBytes = 0; hasRemainingChunks() && costBytes < maxCostBytes; requestCount++) {
-        int endChunk = findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES);
-        costBytes += REQUEST_COST_BYTES + copyRegion(file, endChunk, Disk.BLOCK_SIZE_BYTES, target);
+        int endChunk = findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES, target);
+        costBytes += REQUEST_COST_BYTES + readRegion(file, endChunk, Disk.BLOCK_SIZE_BYTES, target);
       }
     } catch (NoSuchFileException e) {
       reportRemainingChunks(target);
@@ -103,10 +103,10 @@ public final class ChunkReader {
   }
 
   /**
-   * Copies all chunks. Scattered ones go through the page cache, which reads several at a time and
+   * Reads all chunks. Scattered ones go through the page cache, which reads several at a time and
    * keeps the blocks for the other segments in them.
    */
-  void copyAllChunks(Target target, CacheState cacheState) throws IOException {
+  void readAllChunks(Target target, CacheState cacheState) throws IOException {
     sortChunks();
     boolean readsAround =
         cacheState == CacheState.SHARED
@@ -114,22 +114,28 @@ public final class ChunkReader {
     // A file without an index file may still get direct writes, which must not race with the cache.
     if (dataFile.indexBuilder != null
         || !(cacheState == CacheState.LOADED || readsAround || isScattered())) {
-      copyNextChunks(target, Long.MAX_VALUE);
+      readNextChunks(target, Long.MAX_VALUE);
       return;
     }
-    try (DiskFile file = context.directory().openDataFile(dataFile.name)) {
+    try {
+      DiskFile file = openFile(target, /* direct= */ false);
       while (hasRemainingChunks()) {
         int endChunk =
             readsAround
                 ? prefetchAroundChunks(file)
-                : prefetchChunks(file, cacheState == CacheState.LOADED);
+                : prefetchChunks(file, cacheState == CacheState.LOADED, target);
         while (nextChunk < endChunk) {
-          copyRegion(file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES), 1, target);
+          readRegion(
+              file, findRegionEnd(nextChunk, endChunk, Disk.BLOCK_SIZE_BYTES, target), 1, target);
         }
       }
     } catch (NoSuchFileException e) {
       reportRemainingChunks(target);
     }
+  }
+
+  private DiskFile openFile(Target target, boolean direct) throws IOException {
+    return target.openFiles.getFile(context.directory().getDataFilePath(dataFile.name), direct);
   }
 
   private void sortChunks() {
@@ -149,14 +155,14 @@ public final class ChunkReader {
   }
 
   /** Starts as many requests as may precede a group commit, and returns the chunk after them. */
-  private int prefetchChunks(DiskFile file, boolean cached) throws IOException {
+  private int prefetchChunks(DiskFile file, boolean cached, Target target) throws IOException {
     List<DiskFile.Region> regions = new ArrayList<>();
     int chunk = nextChunk;
     for (int costBytes = 0;
-        chunk < chunkCount && costBytes < context.limits().getMaxReadBytes();
+        chunk < chunkCount && costBytes < target.chunks.getMaxRegionBytes();
         requestCount++) {
       int position = getPosition(chunk);
-      chunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES);
+      chunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES, target);
       int sizeBytes = getEndPosition(chunk - 1) - position;
       regions.add(new DiskFile.Region(position, sizeBytes));
       costBytes += REQUEST_COST_BYTES + sizeBytes;
@@ -176,8 +182,8 @@ public final class ChunkReader {
     return chunkCount;
   }
 
-  private int findRegionEnd(int firstChunk, int limitChunk, int maxGapBytes) {
-    int limitPosition = getPosition(firstChunk) + context.limits().getMaxReadBytes();
+  private int findRegionEnd(int firstChunk, int limitChunk, int maxGapBytes, Target target) {
+    int limitPosition = getPosition(firstChunk) + target.chunks.getMaxRegionBytes();
     int chunk = firstChunk + 1;
     while (chunk < limitChunk
         && getEndPosition(chunk) <= limitPosition
@@ -187,13 +193,13 @@ public final class ChunkReader {
     return chunk;
   }
 
-  /** Copies the chunks before {@code endChunk} with one read, and returns its size. */
-  private int copyRegion(DiskFile file, int endChunk, int alignmentBytes, Target target)
+  /** Reads the chunks before {@code endChunk} with one request, and returns its size. */
+  private int readRegion(DiskFile file, int endChunk, int alignmentBytes, Target target)
       throws IOException {
     int startPosition = getPosition(nextChunk) & -alignmentBytes;
     int sizeBytes =
         (getEndPosition(endChunk - 1) - startPosition + alignmentBytes - 1) & -alignmentBytes;
-    ByteBuffer region = target.regionBuffer.reserveBytes(sizeBytes).limit(sizeBytes);
+    ByteBuffer region = target.chunks.reserveRegion(sizeBytes);
     int readBytes = file.read(region, startPosition);
     context.metrics().readBytes.add(readBytes);
     var checksums = new Checksums(region);
@@ -204,7 +210,7 @@ public final class ChunkReader {
       if (payloadIndex + payloadBytes <= readBytes
           && checksums.isChunkValid(index, payloadBytes, getSegmentNumber(nextChunk))
           && region.getLong(payloadIndex) == getBaseOffset(nextChunk)) {
-        target.payloads.put(getDestinationIndex(nextChunk), region, payloadIndex, payloadBytes);
+        target.chunks.acceptChunk(payloadIndex, payloadBytes, getDestinationIndex(nextChunk));
       } else {
         reportNextChunk(target);
       }

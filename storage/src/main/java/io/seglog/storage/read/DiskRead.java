@@ -3,8 +3,11 @@ package io.seglog.storage.read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
+import io.seglog.runtime.network.SharedBuffer;
 import io.seglog.storage.context.AlignedBuffer;
+import io.seglog.storage.context.ReadBufferPool;
 import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.format.OpenFiles;
 import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.inventory.DataFile;
@@ -51,6 +54,9 @@ final class DiskRead {
   private final long limitOffset;
   private final int maxBytes;
   private final boolean bypassesCaches;
+  private final boolean shared;
+  private final ReadBufferPool buffers;
+  private final int maxRegionBytes;
   private final List<Source> sources = new ArrayList<>();
   private final List<ChunkReader> readers = new ArrayList<>();
   private final Map<DataFile, ChunkReader.CacheState> cacheStates = new HashMap<>();
@@ -71,7 +77,12 @@ final class DiskRead {
       StoreContext context,
       DataFiles files,
       FilePrefetcher prefetcher,
-      ReadScheduler.Request request) {
+      ReadBufferPool buffers,
+      ReadScheduler.Request request,
+      int maxRegionBytes) {
+    this.buffers = buffers;
+    this.maxRegionBytes = maxRegionBytes;
+    shared = request.shared();
     this.context = context;
     indexes = files.indexes;
     segmentNumber = request.replica().number;
@@ -116,41 +127,80 @@ final class DiskRead {
   }
 
   /** Blocks. */
-  Outcome readBatches() throws IOException {
+  Outcome readBatches(OpenFiles openFiles) throws IOException {
     for (Source source : sources) {
       if (!isComplete() && nextOffset >= source.baseOffset) {
-        selectChunks(source);
+        selectChunks(source, openFiles);
       }
     }
     if (sizeBytes == 0) {
       return new Outcome(null, true, damageEndOffset);
     }
-    ByteBuf batches = context.environment().allocator().buffer(sizeBytes).writerIndex(sizeBytes);
-    try (AlignedBuffer regionBuffer = context.createBuffer()) {
-      var target =
-          new ChunkReader.Target(
-              batches.nioBuffer().slice(),
-              regionBuffer,
-              (_, index, _) -> intactBytes = Math.min(intactBytes, index));
-      for (ChunkReader reader : readers) {
-        if (bypassesCaches) {
-          reader.copyNextChunks(target, Long.MAX_VALUE);
-        } else {
-          reader.copyAllChunks(
-              target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
-        }
-      }
+    ByteBuf memory =
+        shared && sizeBytes / chunkCount >= SharedBuffer.MIN_REFERENCED_BYTES
+            ? buffers.tryAcquireBuffer(sizeBytes)
+            : null;
+    ByteBuf batches = memory != null ? sliceChunks(memory, openFiles) : copyChunks(openFiles);
+    try {
       if (intactBytes == 0 && firstChunk != null) {
         return salvageBatches(firstChunk);
       }
-      batches.writerIndex(Math.min(sizeBytes, intactBytes));
       return new Outcome(
-          intactBytes == 0 ? null : trimBatches(batches).retain(),
+          intactBytes == 0 ? null : retainBatches(trimBatches(batches)),
           intactBytes < sizeBytes,
           damageEndOffset);
     } finally {
       batches.release();
     }
+  }
+
+  /** Returns the chunks before any damage, as slices of {@code memory}, which it releases. */
+  private ByteBuf sliceChunks(ByteBuf memory, OpenFiles openFiles) throws IOException {
+    try (var target = new SlicingTarget(buffers, memory, maxRegionBytes, sizeBytes)) {
+      readChunks(target, openFiles);
+      var batches = new SharedBuffer(context.environment().allocator());
+      target.addPayloads(batches, intactBytes);
+      return batches;
+    }
+  }
+
+  /** Returns a copy of the chunks before any damage. */
+  private ByteBuf copyChunks(OpenFiles openFiles) throws IOException {
+    ByteBuf batches = buffers.allocateBuffer(sizeBytes);
+    try (AlignedBuffer regionBuffer = context.createBuffer()) {
+      readChunks(
+          new CopyingTarget(
+              batches.nioBuffer(0, sizeBytes).slice(),
+              regionBuffer,
+              context.limits().getMaxReadBytes()),
+          openFiles);
+      return batches.writerIndex(Math.min(sizeBytes, intactBytes)).retain();
+    } finally {
+      batches.release();
+    }
+  }
+
+  private void readChunks(ChunkTarget chunks, OpenFiles openFiles) throws IOException {
+    var target =
+        new ChunkReader.Target(
+            chunks, (_, index, _) -> intactBytes = Math.min(intactBytes, index), openFiles);
+    for (ChunkReader reader : readers) {
+      if (bypassesCaches) {
+        reader.readNextChunks(target, Long.MAX_VALUE);
+      } else {
+        reader.readAllChunks(
+            target, cacheStates.getOrDefault(reader.dataFile, ChunkReader.CacheState.COLD));
+      }
+    }
+  }
+
+  /** Returns the readable bytes of {@code batches} from index 0, with a reference of their own. */
+  private ByteBuf retainBatches(ByteBuf batches) {
+    boolean isShareable =
+        batches instanceof SharedBuffer || (shared && 2L * batches.readableBytes() >= sizeBytes);
+    return isShareable
+        ? new SharedBuffer(context.environment().allocator()).addPart(batches.retain())
+        : batches.retainedSlice();
   }
 
   /** A pack file merges small batches, so the damage on each replica can be in the same chunk. */
@@ -165,7 +215,8 @@ final class DiskRead {
         readOffset = batch.getEndOffset();
       }
     }
-    return new Outcome(batches.isReadable() ? trimBatches(batches) : null, true, damageEndOffset);
+    return new Outcome(
+        batches.isReadable() ? trimBatches(batches).slice() : null, true, damageEndOffset);
   }
 
   private boolean isComplete() {
@@ -175,13 +226,13 @@ final class DiskRead {
             || chunkCount >= MAX_CHUNK_COUNT);
   }
 
-  private void selectChunks(Source source) throws IOException {
-    int firstIndex = searchFirstFile(source);
+  private void selectChunks(Source source, OpenFiles openFiles) throws IOException {
+    int firstIndex = searchFirstFile(source, openFiles);
     int endIndex = Math.min(source.files.size(), firstIndex + MAX_FILE_COUNT);
     for (int index = firstIndex + 1;
         index < endIndex && nextOffset < source.endOffset && !isComplete();
         index++) {
-      searchFile(source, index);
+      searchFile(source, index, openFiles);
     }
   }
 
@@ -189,8 +240,8 @@ final class DiskRead {
    * Bisects the files for the one that holds {@link #nextOffset}. Returns its index, or the number
    * of files.
    */
-  private int searchFirstFile(Source source) throws IOException {
-    if (source.files.isEmpty() || searchFile(source, 0) == Match.FOUND) {
+  private int searchFirstFile(Source source, OpenFiles openFiles) throws IOException {
+    if (source.files.isEmpty() || searchFile(source, 0, openFiles) == Match.FOUND) {
       return 0;
     }
     int low = 1;
@@ -198,9 +249,9 @@ final class DiskRead {
     while (low < high) {
       int middle = (low + high) >>> 1;
       int index = middle;
-      Match match = searchFile(source, index);
+      Match match = searchFile(source, index, openFiles);
       while (match == Match.ABSENT && index + 1 < high) {
-        match = searchFile(source, ++index);
+        match = searchFile(source, ++index, openFiles);
       }
       switch (match) {
         case FOUND -> {
@@ -212,7 +263,7 @@ final class DiskRead {
     }
     // A pack file of format version 1 is out of order, so only a full scan proves damage.
     for (int index = 1; index < source.files.size(); index++) {
-      if (searchFile(source, index) == Match.FOUND) {
+      if (searchFile(source, index, openFiles) == Match.FOUND) {
         return index;
       }
     }
@@ -220,11 +271,12 @@ final class DiskRead {
   }
 
   /** Selects the chunks of one file from {@link #nextOffset}, if it holds that offset. */
-  private Match searchFile(Source source, int fileIndex) throws IOException {
+  private Match searchFile(Source source, int fileIndex, OpenFiles openFiles) throws IOException {
     DataFile file = source.files.get(fileIndex);
     long searchedOffset = nextOffset;
     return indexes.queryIndex(
         file,
+        openFiles,
         index -> {
           Match match = Match.ABSENT;
           for (Extent extent : index.findExtents(segmentNumber)) {
@@ -266,7 +318,7 @@ final class DiskRead {
     }
   }
 
-  /** Returns the slice of whole chunks that the request covers. */
+  /** Narrows the readable bytes of {@code batches} to the whole batches of the request. */
   private ByteBuf trimBatches(ByteBuf batches) {
     var batch = new BatchView();
     int startIndex = 0;
@@ -282,6 +334,6 @@ final class DiskRead {
       }
       endIndex = nextIndex;
     }
-    return batches.slice(startIndex, endIndex - startIndex);
+    return batches.setIndex(startIndex, endIndex);
   }
 }

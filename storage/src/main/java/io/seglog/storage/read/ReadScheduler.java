@@ -5,7 +5,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.storage.context.DiskWorker;
+import io.seglog.storage.context.ReadBufferPool;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.inventory.DataFiles;
@@ -13,6 +13,7 @@ import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.DiskPacer;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +42,7 @@ public final class ReadScheduler {
     SCRUB
   }
 
-  /** The arguments of {@link StoredSegment#readBatches}. */
+  /** The arguments of {@link StoredSegment#readBatches} or, if {@code shared}, its variant. */
   public record Request(
       Replica replica,
       long offset,
@@ -49,6 +50,7 @@ public final class ReadScheduler {
       int maxBytes,
       Kind kind,
       long maxQueueNanos,
+      boolean shared,
       Consumer<Result<ByteBuf>> callback) {
     void failRead(ErrorCode code, String reason) {
       callback.accept(Result.ofFailure(createFailure(code, reason)));
@@ -70,6 +72,7 @@ public final class ReadScheduler {
   private final Consumer<Replica> damageHandler;
   private final Consumer<IOException> errorHandler;
   private final DataFiles files;
+  private final ReadBufferPool buffers;
   private final DiskPacer pacer;
   private final FilePrefetcher prefetcher;
   private final Deque<QueuedRead> requests = new ArrayDeque<>();
@@ -78,8 +81,10 @@ public final class ReadScheduler {
   /** Alternates with {@link #requests}, behind whose backlog all of these reads would expire. */
   private final Deque<QueuedRead> expiringRequests = new ArrayDeque<>();
 
+  private final List<ReadWorker> workers = new ArrayList<>();
+
   /** A stack, so that a light load keeps only one thread alive. */
-  private final Deque<DiskWorker> idleWorkers = new ArrayDeque<>();
+  private final Deque<ReadWorker> idleWorkers = new ArrayDeque<>();
 
   private final Map<DiskRead, RunningRead> runningReads = new LinkedHashMap<>();
 
@@ -94,6 +99,7 @@ public final class ReadScheduler {
   public ReadScheduler(
       StoreContext context,
       DataFiles files,
+      ReadBufferPool buffers,
       DiskPacer pacer,
       Consumer<Replica> damageHandler,
       Consumer<IOException> errorHandler) {
@@ -101,11 +107,13 @@ public final class ReadScheduler {
     this.damageHandler = damageHandler;
     this.errorHandler = errorHandler;
     this.files = files;
+    this.buffers = buffers;
     this.pacer = pacer;
     prefetcher = new FilePrefetcher(context, files, pacer, errorHandler);
     for (int i = 0; i < context.limits().readThreadCount(); i++) {
-      idleWorkers.add(context.createWorker("read-" + i));
+      workers.add(new ReadWorker(context, "read-" + i));
     }
+    idleWorkers.addAll(workers);
   }
 
   public void submitRead(Request request) {
@@ -125,6 +133,7 @@ public final class ReadScheduler {
   /** Detects hung reads, and rejects the queued ones that would wait for them or have expired. */
   public void handleTick() {
     tickCount++;
+    workers.forEach(worker -> worker.closeFiles(() -> {}));
     runningReads.forEach((read, running) -> {
       if (tickCount - running.startTick > context.limits().hungTickCount()) {
         hungReads.put(read, running.replica);
@@ -208,18 +217,30 @@ public final class ReadScheduler {
       startRead(queue.remove().request, idleWorkers.pop());
     }
     if (closeCallback != null && getRunningCount() == 0) {
-      prefetcher.close(closeCallback);
+      Runnable callback = closeCallback;
       closeCallback = null;
+      closeWorkers(0, () -> prefetcher.close(callback));
     }
   }
 
-  private void startRead(Request request, DiskWorker worker) {
+  private void closeWorkers(int firstIndex, Runnable callback) {
+    if (firstIndex == workers.size()) {
+      callback.run();
+    } else {
+      workers.get(firstIndex).closeFiles(() -> closeWorkers(firstIndex + 1, callback));
+    }
+  }
+
+  private void startRead(Request request, ReadWorker worker) {
     context.metrics().diskReads.increment();
-    var read = new DiskRead(context, files, prefetcher, request);
+    StoreLimits limits = context.limits();
+    int maxRegionBytes =
+        pacer.hasRecentCommits() ? limits.getMaxReadBytes() : limits.getMaxIdleReadBytes();
+    var read = new DiskRead(context, files, prefetcher, buffers, request, maxRegionBytes);
     long startNanos = context.getNanoTime();
     runningReads.put(read, new RunningRead(request.replica, tickCount));
-    worker.submitQuery(
-        read::readBatches,
+    worker.submitRead(
+        read,
         outcome -> {
           finishRead(request, read, worker, startNanos);
           deliverResult(request, outcome);
@@ -234,7 +255,7 @@ public final class ReadScheduler {
         });
   }
 
-  private void finishRead(Request request, DiskRead read, DiskWorker worker, long startNanos) {
+  private void finishRead(Request request, DiskRead read, ReadWorker worker, long startNanos) {
     runningReads.remove(read);
     hungReads.remove(read);
     read.releaseFiles(prefetcher);

@@ -4,6 +4,7 @@ import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.FileTail;
+import io.seglog.storage.format.OpenFiles;
 import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexFile;
@@ -11,6 +12,7 @@ import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.read.ChunkReader;
+import io.seglog.storage.read.CopyingTarget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashSet;
@@ -130,12 +132,16 @@ final class FileVerifier {
       }
     }
     Set<Long> segmentNumbers = new HashSet<>();
-    try (var regionBuffer = new AlignedBuffer(context.environment().allocator())) {
-      reader.copyNextChunks(
-          new ChunkReader.Target(
+    try (AlignedBuffer regionBuffer = context.createBuffer();
+        var openFiles = new OpenFiles(context.directory())) {
+      var chunks =
+          new CopyingTarget(
               ByteBuffer.allocate(maxPayloadBytes),
               regionBuffer,
-              (segmentNumber, _, _) -> segmentNumbers.add(segmentNumber)),
+              context.limits().getMaxReadBytes());
+      reader.readNextChunks(
+          new ChunkReader.Target(
+              chunks, (segmentNumber, _, _) -> segmentNumbers.add(segmentNumber), openFiles),
           Long.MAX_VALUE);
     }
     return segmentNumbers;

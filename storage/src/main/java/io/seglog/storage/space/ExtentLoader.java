@@ -5,12 +5,14 @@ import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
+import io.seglog.storage.format.OpenFiles;
 import io.seglog.storage.index.ChunkTable;
 import io.seglog.storage.index.IndexFile;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.read.ChunkReader;
+import io.seglog.storage.read.CopyingTarget;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,8 +71,11 @@ final class ExtentLoader implements SortSource {
           indexes.queryIndexFile(
               next.getKey(), index -> createReader(next.getKey(), next.getValue(), index));
     }
-    reader.copyNextChunks(
-        new ChunkReader.Target(batches, transferBuffer, this::omitChunk), READ_STEP_BYTES);
+    try (var openFiles = new OpenFiles(context.directory())) {
+      var chunks = new CopyingTarget(batches, transferBuffer, context.limits().getMaxReadBytes());
+      reader.readNextChunks(
+          new ChunkReader.Target(chunks, this::omitChunk, openFiles), READ_STEP_BYTES);
+    }
     if (!reader.hasRemainingChunks()) {
       reader = null;
     }
