@@ -23,7 +23,7 @@ no second recovery.
 
 **Open:** in a small cluster, the loss of most brokers hits every shard, so the loss of two acceptors is the usual recovery, and it discards
 all registers although the survivors have nearly current copies. That is right for transaction outcomes. Credentials may prefer the stale
-copy. Whoever stores the first register has to add it to the `possible_losses` of `shard recover`, and to decide what a missing value means.
+copy. `shard recover` lists transactional ids in its `possible_losses`, and a missing one means an unknown outcome.
 
 ## Wrong guesses
 
@@ -60,7 +60,7 @@ With one shard down, every operation takes the same number of round trips (`Regi
 | 1,000,000 | 17 µs | 424 B | 363 ms | 1.6 s | 4.6 s |
 
 These are single runs on an overloaded machine. Capture and decoding run on the control loop, as for the rest of a snapshot, so a million
-entries in one shard stall it noticeably; that is not fixed. With round trips of 2 ms, a rebuild takes 1.2 s for 2,000 keys and 3.3 s for 20,000, of
+entries in one shard stall it noticeably. `metadata.shard.max.register.bytes` therefore keeps a shard below half a million. With round trips of 2 ms, a rebuild takes 1.2 s for 2,000 keys and 3.3 s for 20,000, of
 which 1 s is the wait for the first tick.
 
 A cluster that uses no register pays nothing: three idle clusters had the same trace hash before and after the change.

@@ -12,6 +12,7 @@ import io.seglog.cli.command.QuotaCommand;
 import io.seglog.cli.command.ServerCommand;
 import io.seglog.cli.command.ShardCommand;
 import io.seglog.cli.command.TopicCommand;
+import io.seglog.cli.command.TransactionCommand;
 import io.seglog.cli.command.UsageCommand;
 import io.seglog.cli.output.Terminal;
 import java.util.List;
@@ -45,6 +46,7 @@ public final class Main {
           "server",
           "topic",
           "group",
+          "transaction",
           "produce",
           "consume",
           "usage",
@@ -97,6 +99,7 @@ public final class Main {
       case "cluster" -> new ClusterCommand(terminal);
       case "server" -> new ServerCommand();
       case "group" -> new GroupCommand(terminal);
+      case "transaction" -> new TransactionCommand(terminal);
       case "topic" -> new TopicCommand(terminal);
       case "produce" -> new ProduceCommand(terminal);
       case "consume" -> new ConsumeCommand(terminal);

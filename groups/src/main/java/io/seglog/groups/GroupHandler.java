@@ -42,6 +42,11 @@ public final class GroupHandler {
   private static void commitOffsets(
       GroupService groups, RpcCall<GroupCommitRequest, GroupOffsetsResponse> call) {
     GroupCommitRequest request = call.getRequest();
+    if (request.hasTransaction()) {
+      call.sendFailure(
+          ErrorCode.UNSUPPORTED, "only Kafka producers commit offsets in transactions");
+      return;
+    }
     Consumer<Result<GroupOffsetsResponse>> respond = call::sendResult;
     Consumer<CommitSendTime> confirmAndCommit =
         sendTime ->

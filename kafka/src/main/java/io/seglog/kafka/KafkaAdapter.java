@@ -31,6 +31,9 @@ import io.seglog.kafka.produce.ProduceHandler;
 import io.seglog.kafka.produce.ProducerDrain;
 import io.seglog.kafka.produce.RedirectedBatches;
 import io.seglog.kafka.security.KafkaAuthenticator;
+import io.seglog.kafka.transaction.PartitionAddition;
+import io.seglog.kafka.transaction.TransactionHandler;
+import io.seglog.kafka.transaction.TransactionQueryHandler;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
@@ -99,6 +102,9 @@ final class KafkaAdapter {
         new ProducerDrain(
             context.getEventLoop(), connections, produceHandler, appenders.forwarder());
     new FetchHandler(context, directory, knownRoutes).registerApis(registry);
+    new TransactionHandler(context).registerApis(registry);
+    PartitionAddition.registerApi(registry, context, directory, knownRoutes);
+    new TransactionQueryHandler(context, directory, knownRoutes).registerApis(registry);
     new LogDirectoryHandler(context).registerApis(registry);
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();

@@ -34,6 +34,7 @@ public final class BatchView {
   static final int RECORD_COUNT_INDEX = 57;
 
   private static final int APPEND_TIME_FLAG = 0x08;
+  private static final int TRANSACTIONAL_FLAG = 0x10;
 
   private final CRC32C checksum = new CRC32C();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -97,6 +98,10 @@ public final class BatchView {
 
   public byte getMagic() {
     return buffer.getByte(startIndex + MAGIC_INDEX);
+  }
+
+  public boolean isTransactional() {
+    return (getAttributes() & TRANSACTIONAL_FLAG) != 0;
   }
 
   public short getAttributes() {

@@ -17,7 +17,8 @@ public record AppendOptions(
     BatchOrder order,
     GapPolicy gapPolicy,
     RecordCheck recordCheck,
-    @Nullable Verdict verdict) {
+    @Nullable Verdict verdict,
+    TransactionMode transactionMode) {
 
   /** When the {@link BatchOrder#OLDEST} batch of a known producer may follow a sequence gap. */
   public enum GapPolicy {
@@ -55,22 +56,44 @@ public record AppendOptions(
         BatchOrder.UNCHECKED,
         GapPolicy.REFUSE,
         RecordCheck.NONE,
-        /* verdict= */ null);
+        /* verdict= */ null,
+        TransactionMode.NONE);
   }
 
   public AppendOptions withSegmentWait(boolean awaits) {
     return new AppendOptions(
-        writerKey, isClientNearby, awaits, order, gapPolicy, recordCheck, verdict);
+        writerKey, isClientNearby, awaits, order, gapPolicy, recordCheck, verdict, transactionMode);
   }
 
   public AppendOptions withOrder(BatchOrder newOrder, GapPolicy newGapPolicy) {
     return new AppendOptions(
-        writerKey, isClientNearby, awaitsSegment, newOrder, newGapPolicy, recordCheck, verdict);
+        writerKey,
+        isClientNearby,
+        awaitsSegment,
+        newOrder,
+        newGapPolicy,
+        recordCheck,
+        verdict,
+        transactionMode);
   }
 
   public AppendOptions withRecordCheck(RecordCheck check) {
     return new AppendOptions(
-        writerKey, isClientNearby, awaitsSegment, order, gapPolicy, check, verdict);
+        writerKey,
+        isClientNearby,
+        awaitsSegment,
+        order,
+        gapPolicy,
+        check,
+        verdict,
+        transactionMode);
+  }
+
+  public AppendOptions withTransactionMode(TransactionMode mode) {
+    return mode == transactionMode
+        ? this
+        : new AppendOptions(
+            writerKey, isClientNearby, awaitsSegment, order, gapPolicy, recordCheck, verdict, mode);
   }
 
   /** An append with a verdict precedes those that wait for a segment, which arrived after it. */
@@ -82,6 +105,7 @@ public record AppendOptions(
         order,
         gapPolicy,
         recordCheck,
-        new Verdict(newestOffset, isNewBatch));
+        new Verdict(newestOffset, isNewBatch),
+        transactionMode);
   }
 }

@@ -264,6 +264,8 @@ final class BrokerStartup {
             control.rpc(),
             links,
             control.groups(),
+            control.transactions(),
+            control.transactionAdmin(),
             context.requestMemory(),
             context.security()),
         limiter);

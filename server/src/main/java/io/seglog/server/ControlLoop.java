@@ -16,6 +16,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.server.listener.ClientGuard;
+import io.seglog.transactions.TransactionAdmin;
 import io.seglog.transactions.TransactionCoordinator;
 import java.io.IOException;
 
@@ -30,7 +31,8 @@ public record ControlLoop(
     RegisterClient registers,
     TopicAdmin topicAdmin,
     GroupService groups,
-    TransactionCoordinator transactions) {
+    TransactionCoordinator transactions,
+    TransactionAdmin transactionAdmin) {
 
   static ControlLoop startServices(BrokerContext broker, Environment environment)
       throws IOException {
@@ -67,6 +69,7 @@ public record ControlLoop(
             /* loopIndex= */ 0);
     shardServer.setRegisterClient(registers);
     var transactions = new TransactionCoordinator(rpc, registers, membership, settings);
+    shardServer.setTransactionResolver(transactions.createLoopResolver(rpc, /* loopIndex= */ 0));
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
     MetadataHandler.register(rpc, topicAdmin, ClientGuard::restrictAdmin, membership);
     var groups =
@@ -89,6 +92,7 @@ public record ControlLoop(
         registers,
         topicAdmin,
         groups,
-        transactions);
+        transactions,
+        new TransactionAdmin(rpc, membership, transactions));
   }
 }

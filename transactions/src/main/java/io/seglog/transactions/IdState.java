@@ -243,7 +243,7 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
         && producer.computeNumber() <= maxNumber;
   }
 
-  private boolean hasOutcome(long number, boolean commits) {
+  boolean hasOutcome(long number, boolean commits) {
     return findOutcome(number)
         .filter(outcome -> commits == (outcome == TransactionOutcome.TRANSACTION_COMMITTED))
         .isPresent();

@@ -41,7 +41,7 @@ final class ParticipantNotifier {
 
   private record Loop(int brokerId, int loopIndex) {}
 
-  private record Hint(TransactionParticipant participant, Loop loop) {}
+  private record Hint(TransactionParticipant participant, Loop loop, long timeMillis) {}
 
   private final RpcNode rpc;
   private final Membership membership;
@@ -63,7 +63,7 @@ final class ParticipantNotifier {
     var loop = new Loop(request.getBrokerId(), request.getLoopIndex());
     for (TransactionParticipant participant : request.getParticipantsList()) {
       TransactionKey transaction = participant.getTransaction();
-      var hint = new Hint(participant, loop);
+      var hint = new Hint(participant, loop, rpc.getEnvironment().clock().getEpochMillis());
       ids.findCachedState(transaction.getProducerId())
           .flatMap(state -> state.findOutcome(transaction.getNumber()))
           .ifPresentOrElse(outcome -> addNotice(hint, outcome), () -> storeHint(hint));
@@ -92,6 +92,8 @@ final class ParticipantNotifier {
     var response = ParticipantHints.newBuilder();
     Map<RangeKey, Hint> hints = hintsByTransaction.findValue(new Key(transaction));
     if (hints != null) {
+      response.setStartTimeMillis(
+          hints.values().stream().mapToLong(Hint::timeMillis).min().orElse(0));
       hints.forEach((range, hint) ->
           response.addHintsBuilder().setRange(range).setBrokerId(hint.loop().brokerId()));
     }
@@ -104,7 +106,10 @@ final class ParticipantNotifier {
         requireNonNullElseGet(hintsByTransaction.findValue(key), LinkedHashMap::new);
     // The cache measures a value when it is removed, so that must precede the change.
     hintsByTransaction.removeValue(key);
-    hints.put(hint.participant().getRange(), hint);
+    hints.merge(
+        hint.participant().getRange(),
+        hint,
+        (first, last) -> new Hint(last.participant(), last.loop(), first.timeMillis()));
     hintsByTransaction.putValue(key, hints);
   }
 

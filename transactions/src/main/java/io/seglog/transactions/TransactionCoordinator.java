@@ -10,6 +10,7 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ParticipantHints;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -17,6 +18,7 @@ import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.nio.charset.StandardCharsets;
@@ -36,12 +38,19 @@ public final class TransactionCoordinator {
   /** The low bits of a first producer id are below this, which leaves room for as many more. */
   private static final long FIRST_LOW_BOUND = 1L << 31;
 
+  private static final long CONNECTION_CACHE_BYTES = 4 << 20;
+  private static final int BYTES_PER_CONNECTION = 96;
+
   private final RpcNode rpc;
   private final Membership membership;
   private final CoordinatorSelector selector;
   private final IdRegisters ids;
   private final AbortPages pages;
   private final ParticipantNotifier notifier;
+
+  /** When the newest connection that has committed offsets started. */
+  private final LruCache<Long, Long> offsetConnectionsByProducerId;
+
   private final long maxTimeoutMillis;
   private final LongAdder commitCount;
   private final LongAdder abortCount;
@@ -57,6 +66,8 @@ public final class TransactionCoordinator {
     notifier = new ParticipantNotifier(rpc, membership);
     ids = new IdRegisters(environment, registers, this::publishState);
     pages = new AbortPages(registers, ids, environment.clock());
+    offsetConnectionsByProducerId =
+        new LruCache<>(environment, CONNECTION_CACHE_BYTES, _ -> BYTES_PER_CONNECTION);
     maxTimeoutMillis =
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.MAX_TIMEOUT));
     registers.addSweepListener(
@@ -104,7 +115,7 @@ public final class TransactionCoordinator {
     return rpc.getEnvironment().eventLoop();
   }
 
-  /** Returns the resolver for the data loop of {@code loopRpc}. Thread-safe. */
+  /** Returns the resolver for the loop of {@code loopRpc}. Thread-safe. */
   public TransactionResolver createLoopResolver(RpcNode loopRpc, int loopIndex) {
     return new LoopResolver(this, loopRpc, membership, loopIndex);
   }
@@ -196,6 +207,19 @@ public final class TransactionCoordinator {
                     .map(producer::createKey)));
   }
 
+  /**
+   * Returns false if a newer connection of the verified {@code producer} has committed offsets on
+   * this broker. A late request of an abandoned one would otherwise join the next transaction.
+   */
+  public boolean admitOffsetConnection(TransactionalProducer producer, long connectionStartNanos) {
+    Long newestNanos = offsetConnectionsByProducerId.findValue(producer.producerId());
+    if (newestNanos != null && connectionStartNanos - newestNanos < 0) {
+      return false;
+    }
+    offsetConnectionsByProducerId.putValue(producer.producerId(), connectionStartNanos);
+    return true;
+  }
+
   /** As {@link TransactionResolver#resolveOutcome}, but {@code callback} may run inline. */
   void resolveOutcome(
       TransactionKey transaction, long ageMillis, Consumer<Result<TransactionOutcome>> callback) {
@@ -244,6 +268,22 @@ public final class TransactionCoordinator {
           .ifPresentOrElse(
               outcome -> callback.accept(Result.ofValue(outcome)),
               () -> pages.readOutcome(issuer.getValue(), number, callback));
+    }
+  }
+
+  /** Reports the hints that the preferred coordinator has for {@code transaction}. */
+  void fetchHints(TransactionKey transaction, Consumer<Result<ParticipantHints>> callback) {
+    Member preferred =
+        selector.selectCoordinator(TransactionNumbers.getHash(transaction.getProducerId()));
+    if (selector.isLocal(preferred)) {
+      callback.accept(Result.ofValue(notifier.listHints(transaction)));
+    } else {
+      rpc.call(
+          Endpoint.ofControlLoop(preferred.info()),
+          CoordinatorMethods.LIST_HINTS,
+          transaction,
+          CoordinatorMethods.TIMEOUT_NANOS,
+          callback);
     }
   }
 

@@ -3,6 +3,7 @@ package io.seglog.cli.command;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import java.util.List;
 
 /** Ends a command with a message for the user and an exit status. */
 public final class CommandException extends RuntimeException {
@@ -34,6 +35,12 @@ public final class CommandException extends RuntimeException {
         "the output is incomplete, because %s; see: seglog cluster status".formatted(reason));
   }
 
+  static void requireCompleteOutput(List<String> problems) {
+    if (!problems.isEmpty()) {
+      throw createIncompleteOutput(String.join(", and ", problems));
+    }
+  }
+
   public int getExitStatus() {
     return exitStatus;
   }
@@ -61,6 +68,8 @@ public final class CommandException extends RuntimeException {
       case AUTHENTICATION_FAILED ->
           "Check the credentials and the tls.ca in the file of --client-config.";
       case NOT_AUTHORIZED -> "Ask the cluster's operator for a rule in access.conf.";
+      case UNKNOWN_TRANSACTIONAL_ID, INVALID_TRANSACTION_STATE ->
+          "List the open transactions with `seglog transaction list`.";
       case UNKNOWN_BROKER -> "List the brokers with `seglog broker list`.";
       default -> "";
     };

@@ -73,7 +73,7 @@ public final class GroupCommand {
                 new GroupRow(
                     group.getGroup(), group.getState(), group.getType(), group.getMemberCount()))
             .toList());
-    requireCompleteOutput(listing.getProblemsList());
+    CommandException.requireCompleteOutput(listing.getProblemsList());
   }
 
   @Command(
@@ -86,7 +86,7 @@ public final class GroupCommand {
     GroupDescription description = callGroupAdmin(options, admin -> admin.describeGroup(group));
     GroupReport report = GroupReport.fromDescription(description);
     terminal.printResult(options.json, report, report.formatText());
-    requireCompleteOutput(description.getProblemsList());
+    CommandException.requireCompleteOutput(description.getProblemsList());
   }
 
   @Command(
@@ -183,11 +183,5 @@ public final class GroupCommand {
   private static <T> T callGroupAdmin(
       ClientOptions options, Function<GroupAdmin, CompletableFuture<T>> operation) {
     return options.callClient(operation.compose(SeglogClient::getGroupAdmin));
-  }
-
-  private static void requireCompleteOutput(List<String> problems) {
-    if (!problems.isEmpty()) {
-      throw CommandException.createIncompleteOutput(String.join(", and ", problems));
-    }
   }
 }

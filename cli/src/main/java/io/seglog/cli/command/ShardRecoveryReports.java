@@ -97,6 +97,10 @@ final class ShardRecoveryReports {
             + (report.getSourceMayLag()
                 ? "The source is or may be behind."
                 : "No replica shows that there were any."));
+    losses.add(
+        "Transactional ids and the outcomes of their transactions, if this is the only shard or"
+            + " another shard that stores them has lost its data too. Check with `seglog"
+            + " transaction list`.");
     if (report.getUnnamedTopicCount() > 0) {
       losses.add(
           "The names and configs of %d topics, now called %s"

@@ -2,23 +2,31 @@ package io.seglog.client.admin;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.MessageLite;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TransactionMethods;
+import io.seglog.protocol.message.AbortTransactionRequest;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.FindOffsetResponse;
+import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TransactionListing;
+import io.seglog.protocol.message.TransactionalIdDescription;
+import io.seglog.protocol.message.TransactionalIdName;
 import io.seglog.protocol.message.UsageReport;
 import java.util.List;
 import java.util.Map;
@@ -119,6 +127,34 @@ public final class Admin {
     return loop.submitOperation(callback -> getCore().getUsage(namePrefix, limit, callback));
   }
 
+  /** Lists the transactions of Kafka producers that are open in any range. */
+  public CompletableFuture<TransactionListing> listTransactions() {
+    return callMethod(
+        TransactionMethods.LIST_TRANSACTIONS, ListTransactionsRequest.getDefaultInstance());
+  }
+
+  /** Returns the id's state and open ranges, or fails with {@code UNKNOWN_TRANSACTIONAL_ID}. */
+  public CompletableFuture<TransactionalIdDescription> describeTransactionalId(
+      String transactionalId) {
+    return callMethod(
+        TransactionMethods.DESCRIBE_ID,
+        TransactionalIdName.newBuilder().setTransactionalId(transactionalId).build());
+  }
+
+  /** Fences the id's producer, which aborts its open transaction. */
+  public CompletableFuture<Empty> abortTransaction(String transactionalId) {
+    return callMethod(
+        TransactionMethods.ABORT_TRANSACTION,
+        AbortTransactionRequest.newBuilder().setTransactionalId(transactionalId).build());
+  }
+
+  /** Aborts the transactions of {@code producerId} whose outcome is lost, in each open range. */
+  public CompletableFuture<Empty> abortUnknownTransactions(long producerId) {
+    return callMethod(
+        TransactionMethods.ABORT_TRANSACTION,
+        AbortTransactionRequest.newBuilder().setProducerId(producerId).build());
+  }
+
   /** Limits the total size of the topics whose names start with {@code prefix}. */
   public CompletableFuture<Void> setStorageQuota(String prefix, long limitBytes) {
     return changeSettings(
@@ -214,6 +250,11 @@ public final class Admin {
       ClusterSetting.Kind kind, Map<String, String> valuesToSet, Set<String> namesToRemove) {
     return loop.submitOperation(
         callback -> getCore().changeClusterSettings(kind, valuesToSet, namesToRemove, callback));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callMethod(
+      RpcMethod<Q, R> method, Q request) {
+    return loop.submitOperation(callback -> getCore().callMethod(method, request, callback));
   }
 
   private AdminCore getCore() {

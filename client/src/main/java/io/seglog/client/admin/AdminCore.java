@@ -1,5 +1,6 @@
 package io.seglog.client.admin;
 
+import com.google.protobuf.MessageLite;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.ControlClient;
 import io.seglog.client.common.RangeRoute;
@@ -9,6 +10,7 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.BrokerStatus;
@@ -198,6 +200,11 @@ public final class AdminCore {
         UsageRequest.newBuilder().setNamePrefix(namePrefix).setLimit(limit).build(),
         timeoutNanos,
         callback);
+  }
+
+  public <Q extends MessageLite, R extends MessageLite> void callMethod(
+      RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
+    control.call(method, request, timeoutNanos, callback);
   }
 
   public void listClusterSettings(

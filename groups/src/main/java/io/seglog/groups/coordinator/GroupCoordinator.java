@@ -269,6 +269,7 @@ public final class GroupCoordinator {
   /** A native member's first commit here could be a delayed copy of one before its last. */
   private static boolean needsSendTime(HostedGroup group, GroupCommitRequest request) {
     return !request.hasSendTime()
+        && !request.hasTransaction()
         && group
             .getMembers()
             .findMember(request.getMember().getMemberId())

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.RangeStart.Source;
 import io.seglog.protocol.message.StartChange;
 import io.seglog.protocol.message.TopicOffsets;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Executes one commit request. Its topics succeed or fail independently. */
@@ -89,7 +91,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       if (sender.hasInstanceId()) {
         group.getInstanceIdValidator().checkMember(sender.getMemberId(), sender.getInstanceId());
       }
-      group.getStateMachine().checkMember(sender);
+      checkGeneration(() -> group.getStateMachine().checkMember(sender));
       GroupMembers.MemberState member = group.getMembers().getMember(sender.getMemberId());
       if (sender.getSequence() < member.lastCommitSequence) {
         throw Errors.INVALID_REQUEST.exception(
@@ -194,16 +196,24 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       if (request.hasMember()) {
         writer.getCommitOrder().recordMemberCommit(context.getNanoTime());
       }
-      writer.commitOffsets(
-          result.getValue(),
-          createStartChanges(offsets),
+      Consumer<Result<Empty>> respond =
           outcome -> {
             if (outcome.isSuccess()) {
               context.committedOffsetCount().add(result.getValue().size());
               topic.checkPositions();
             }
             callback.accept(outcome.map(_ -> open.getValue().topic().partitionCount()));
-          });
+          };
+      if (request.hasTransaction()) {
+        writer.addPendingOffsets(
+            PendingOffsets.newBuilder()
+                .setTransaction(request.getTransaction())
+                .addAllOffsets(result.getValue())
+                .build(),
+            respond);
+      } else {
+        writer.commitOffsets(result.getValue(), createStartChanges(offsets), respond);
+      }
     } else if (open.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) && mayHoldPosition(topic.getName())) {
       callback.accept(
           Result.ofFailure(GroupErrors.toFailure(createDeletedTopicException(topic.getName()))));
@@ -258,7 +268,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     OffsetWriter writer = topic.findWriter().orElseThrow();
     return runCheck(() -> checkTopic(description, selected))
         .flatMap(_ ->
-            request.hasMember() || isInitialization(offsets)
+            request.hasMember() || request.hasTransaction() || isInitialization(offsets)
                 ? Result.DONE
                 : admitExternalCommit(topic, writer, existingRanges))
         .flatMap(_ ->
@@ -372,7 +382,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       throw error.exception("topic " + topic.name() + " has been deleted and created again");
     }
     if (request.hasMember()) {
-      group.getStateMachine().checkCommit(request.getMember(), topic, offsets.getOffsetsList());
+      checkGeneration(() ->
+          group
+              .getStateMachine()
+              .checkCommit(request.getMember(), topic, offsets.getOffsetsList()));
       GroupMembers.MemberState member =
           group.getMembers().getMember(request.getMember().getMemberId());
       if (member.deletedTopics.contains(topic.name())) {
@@ -392,7 +405,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
             "each of initial_offsets must have an offset of at least 0, and a range_index below %d"
                 .formatted(topic.partitionCount()));
       }
-    } else if (group.hasMembers()) {
+    } else if (group.hasMembers() && !request.hasTransaction()) {
       // A native reset starts without offsets. So can a Kafka deletion, if all its ranges are
       // absent.
       boolean requestsResetSendTime =
@@ -420,6 +433,17 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         throw createDeletedTopicException(topic.name());
       }
       history.checkAssigned(topic, offsets);
+    }
+  }
+
+  /** As on Kafka, a transaction needs only the generation, also before its assignment is synced. */
+  private void checkGeneration(Runnable check) {
+    try {
+      check.run();
+    } catch (RebalanceInProgressException e) {
+      if (!request.hasTransaction()) {
+        throw e;
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.StartChange;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
@@ -112,25 +113,31 @@ final class OffsetWriter {
       List<CommittedOffset> offsets,
       List<StartChange> startChanges,
       Consumer<Result<Empty>> callback) {
+    session.commitOffsets(offsets, startChanges, observeResult(callback));
+  }
+
+  void addPendingOffsets(PendingOffsets pending, Consumer<Result<Empty>> callback) {
+    session.addPendingOffsets(pending, observeResult(callback));
+  }
+
+  /** Returns the callback for a request that is submitted now. */
+  private Consumer<Result<Empty>> observeResult(Consumer<Result<Empty>> callback) {
     long submittedAtNanos = environment.clock().getNanoTime();
-    session.commitOffsets(
-        offsets,
-        startChanges,
-        result -> {
-          if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
-            owner.onFenced();
-            // The router retries, so an attempt before the new epoch may have taken effect.
-            callback.accept(
-                Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, HostedGroup.DISCARDED.getMessage()));
-            return;
-          }
-          if (result.isFailure()) {
-            owner.onWriteFailure();
-          } else {
-            confirmedAtNanos = submittedAtNanos;
-          }
-          callback.accept(result);
-        });
+    return result -> {
+      if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+        owner.onFenced();
+        // The router retries, so an attempt before the new epoch may have taken effect.
+        callback.accept(
+            Result.ofFailure(ErrorCode.OUTCOME_UNKNOWN, HostedGroup.DISCARDED.getMessage()));
+        return;
+      }
+      if (result.isFailure()) {
+        owner.onWriteFailure();
+      } else {
+        confirmedAtNanos = submittedAtNanos;
+      }
+      callback.accept(result);
+    };
   }
 
   void close() {

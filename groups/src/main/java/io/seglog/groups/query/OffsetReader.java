@@ -146,6 +146,7 @@ public record OffsetReader(
         .setTopic(topic.getName())
         .setTopicId(topic.getTopicId())
         .setRangeCount(topic.getRoutesCount())
+        .addAllPendingRangeIndexes(stored.getPendingRangeIndexesList())
         .addAllOffsets(
             stored.getOffsetsList().stream()
                 .map(offset ->

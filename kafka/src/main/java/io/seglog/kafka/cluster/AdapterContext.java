@@ -18,6 +18,7 @@ import io.seglog.runtime.limits.Pacer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
@@ -105,6 +106,12 @@ public record AdapterContext(
     } else {
       getEventLoop().execute(task);
     }
+  }
+
+  /** Runs {@code operation} on the control loop, and {@code callback} on the local loop. */
+  public <T> void callControlLoop(Consumer<Consumer<T>> operation, Consumer<T> callback) {
+    Consumer<T> respond = getEventLoop().bindCallback(callback);
+    broker.controlLoop().execute(() -> operation.accept(respond));
   }
 
   public List<Member> listLiveVoters(ShardInfo shard) {

@@ -7,6 +7,8 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
+import io.seglog.transactions.TransactionAdmin;
+import io.seglog.transactions.TransactionCoordinator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What the adapters of all loops share. Loading this class loads no Kafka class.
  *
  * @param groups confined to {@code controlLoop}
+ * @param transactions confined to {@code controlLoop}, as is {@code transactionAdmin}
  * @param security null if it is off
  */
 public record BrokerServices(
@@ -24,6 +27,8 @@ public record BrokerServices(
     RpcNode controlRpc,
     LinkMonitor links,
     GroupService groups,
+    TransactionCoordinator transactions,
+    TransactionAdmin transactionAdmin,
     MemoryBudget requestMemory,
     @Nullable BrokerSecurity security) {
   /** Returns whether this broker reaches neither a majority of the brokers nor any shard. */

@@ -22,7 +22,26 @@ public final class KafkaErrors {
       // Clients retry this error after a delay, without adding a metadata request to the load.
       case OVERLOADED, DISK_FULL -> Errors.NOT_ENOUGH_REPLICAS;
       case UNSUPPORTED -> Errors.INVALID_RECORD;
+      case PRODUCER_FENCED, INVALID_TRANSACTION_STATE, UNKNOWN_TRANSACTIONAL_ID ->
+          toTransactionError(failure, /* knowsProducerFenced= */ false);
       default -> toPartitionError(failure, topic);
+    };
+  }
+
+  /** Returns the error of a request that a transaction's coordinator serves. */
+  public static Errors toTransactionError(Failure failure, boolean knowsProducerFenced) {
+    return switch (failure.getCode()) {
+      case PRODUCER_FENCED ->
+          knowsProducerFenced ? Errors.PRODUCER_FENCED : Errors.INVALID_PRODUCER_EPOCH;
+      case INVALID_TRANSACTION_STATE -> Errors.INVALID_TXN_STATE;
+      case UNKNOWN_TRANSACTIONAL_ID -> Errors.INVALID_PRODUCER_ID_MAPPING;
+      case INVALID_CONFIG -> Errors.INVALID_TRANSACTION_TIMEOUT;
+      case STORAGE_QUOTA_EXCEEDED -> Errors.POLICY_VIOLATION;
+      // The retry must use the same connection, which now has the expected number.
+      case COORDINATOR_LOADING -> Errors.COORDINATOR_LOAD_IN_PROGRESS;
+      // This broker may be cut off, so the client asks for the coordinator again.
+      default ->
+          Failures.isRetryable(failure) ? Errors.COORDINATOR_NOT_AVAILABLE : Errors.INVALID_REQUEST;
     };
   }
 

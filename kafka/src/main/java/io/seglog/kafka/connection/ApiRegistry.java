@@ -13,6 +13,11 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** The APIs that one loop serves. It answers ApiVersions with the registered versions. */
 public final class ApiRegistry {
+  private static final String TRANSACTION_FEATURE = "transaction.version";
+
+  /** KIP-890: each transaction has its own epoch, and needs no AddPartitionsToTxn. */
+  private static final short TRANSACTION_VERSION = 2;
+
   private record Api<R extends AbstractRequest>(
       int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
     void dispatchCall(KafkaCall<?> call) {
@@ -51,6 +56,21 @@ public final class ApiRegistry {
 
   ApiVersionsResponseData listVersions(Errors error, Map<ApiKeys, Integer> versionLimits) {
     var response = new ApiVersionsResponseData().setErrorCode(error.code());
+    response
+        .supportedFeatures()
+        .add(
+            new ApiVersionsResponseData.SupportedFeatureKey()
+                .setName(TRANSACTION_FEATURE)
+                .setMinVersion((short) 1)
+                .setMaxVersion(TRANSACTION_VERSION));
+    response
+        .setFinalizedFeaturesEpoch(1)
+        .finalizedFeatures()
+        .add(
+            new ApiVersionsResponseData.FinalizedFeatureKey()
+                .setName(TRANSACTION_FEATURE)
+                .setMinVersionLevel(TRANSACTION_VERSION)
+                .setMaxVersionLevel(TRANSACTION_VERSION));
     apisByKey.forEach((key, api) -> {
       // librdkafka disables gzip, snappy and lz4 unless Produce is advertised from version 0.
       short minVersion = key == ApiKeys.PRODUCE ? 0 : getMinVersion(key);

@@ -167,6 +167,13 @@ public final class ClientProfile {
     return library == JAVA;
   }
 
+  // Transactions
+
+  /** KafkaJS repeats no AddOffsetsToTxn, TxnOffsetCommit or EndTxn, and then stays unusable. */
+  public boolean failsOnRetriableTransactionError() {
+    return mayBeKafkaJs && usesGateway();
+  }
+
   // Fetch
 
   /** Returns whether a consumer at a preferred replica returns to the leader after an error. */
@@ -231,14 +238,6 @@ public final class ClientProfile {
   }
 
   // Groups
-
-  /**
-   * librdkafka retries INVALID_REQUEST of FindCoordinator until a timeout. The Java client drops
-   * the message of the authorization error that librdkafka needs instead.
-   */
-  public boolean retriesInvalidCoordinatorRequest() {
-    return library == LIBRDKAFKA;
-  }
 
   /**
    * Returns whether FindCoordinator names the gateway. KafkaJS then fetches a group's offsets and

@@ -109,7 +109,9 @@ final class RequestScanner {
               List.of("partition_index"),
               "configs",
               List.of("name"));
-      case CREATE_PARTITIONS -> TOPICS_BY_NAME;
+      case CREATE_PARTITIONS, DESCRIBE_PRODUCERS -> TOPICS_BY_NAME;
+      case ADD_PARTITIONS_TO_TXN ->
+          Map.of("v3_and_below_topics", List.of("name"), "partitions", List.of());
       case DELETE_RECORDS, OFFSET_DELETE ->
           Map.of("topics", List.of("name"), "partitions", List.of("partition_index"));
       case OFFSET_FOR_LEADER_EPOCH, DESCRIBE_LOG_DIRS -> TOPICS_BY_TOPIC;

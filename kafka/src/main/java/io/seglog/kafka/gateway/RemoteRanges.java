@@ -1,11 +1,13 @@
 package io.seglog.kafka.gateway;
 
+import com.google.protobuf.MessageLite;
 import io.seglog.membership.Member;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.OpenWatch;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the ranges of one data loop, whichever broker leads them. Callbacks may run inline. */
 public final class RemoteRanges {
-  private static final long SEARCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final DataLoopContext context;
   private final RangeLeaders leaders;
@@ -135,6 +137,32 @@ public final class RemoteRanges {
         Result.forwardFailure(callback, range -> reader.findOffset(range, timestamp, callback)));
   }
 
+  /** Makes an idempotent call on the loop that leads the range, which may be this one. */
+  public <Q extends MessageLite, R extends MessageLite> void callLeader(
+      RangeId rangeId,
+      @Nullable Route describedRoute,
+      RpcMethod<Q, R> method,
+      Q request,
+      Consumer<Result<R>> callback) {
+    var _ = router.selectRoute(rangeId, describedRoute);
+    router.<R>followRoutes(
+        rangeId,
+        (route, done) ->
+            Result.<Member, R>forwardFailure(
+                    done,
+                    leader ->
+                        context
+                            .rpc()
+                            .call(
+                                Endpoint.ofRange(leader.info(), rangeId),
+                                method,
+                                request,
+                                CALL_TIMEOUT_NANOS,
+                                done))
+                .accept(router.findLiveBroker(route.getLeaderId())),
+        callback);
+  }
+
   private void findOffsetAtBroker(
       int brokerId,
       RangeId rangeId,
@@ -151,7 +179,7 @@ public final class RemoteRanges {
         callback,
         link ->
             link.getChannel()
-                .call(ClientMethods.FIND_OFFSET, request.build(), SEARCH_TIMEOUT_NANOS, callback));
+                .call(ClientMethods.FIND_OFFSET, request.build(), CALL_TIMEOUT_NANOS, callback));
   }
 
   private void openAtBroker(

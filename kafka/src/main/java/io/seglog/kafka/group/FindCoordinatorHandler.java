@@ -8,6 +8,7 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.transactions.TransactionCoordinator;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -15,9 +16,10 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest;
 import org.jspecify.annotations.Nullable;
 
-/** FindCoordinator. With a {@code gatewaySelector}, it names the gateway for every group. */
+/** FindCoordinator. With a {@code gatewaySelector}, it names the gateway for every key. */
 record FindCoordinatorHandler(
     CoordinatorLocator locator,
+    TransactionCoordinator transactions,
     ClientProfile profile,
     ClientNetwork network,
     @Nullable GatewaySelector gatewaySelector,
@@ -49,28 +51,21 @@ record FindCoordinatorHandler(
   private FindCoordinatorResponseData.Coordinator findCoordinator(byte keyType, String key) {
     var coordinator =
         new FindCoordinatorResponseData.Coordinator().setKey(key).setNodeId(-1).setPort(-1);
-    if (keyType != FindCoordinatorRequest.CoordinatorType.GROUP.id()) {
-
-      Errors error =
-          profile.retriesInvalidCoordinatorRequest()
-              ? Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED
-              : Errors.INVALID_REQUEST;
+    boolean isGroup = keyType == FindCoordinatorRequest.CoordinatorType.GROUP.id();
+    if (!isGroup && keyType != FindCoordinatorRequest.CoordinatorType.TRANSACTION.id()) {
       return coordinator
-          .setErrorCode(error.code())
-          .setErrorMessage("Seglog supports neither transactions nor share groups");
+          .setErrorCode(Errors.INVALID_REQUEST.code())
+          .setErrorMessage("Seglog does not support share groups");
     }
     // A KafkaJS consumer stops for good if no broker names a coordinator.
     Result<Member> result =
         (profile.handlesAllRetries() ? locator.checkConnected() : Result.DONE)
-            .flatMap(_ ->
-                key.isEmpty()
-                    ? Result.ofValue(locator.membership().getLocalMember())
-                    : locator.findCoordinator(key));
+            .flatMap(_ -> isGroup ? findGroupCoordinator(key) : transactions.findCoordinator(key));
     if (result.isFailure()) {
       Errors error =
           Failures.isRetryable(result.getFailure())
               ? Errors.COORDINATOR_NOT_AVAILABLE
-              : Errors.INVALID_GROUP_ID;
+              : isGroup ? Errors.INVALID_GROUP_ID : Errors.INVALID_REQUEST;
       return coordinator
           .setErrorCode(error.code())
           .setErrorMessage(result.getFailure().getMessage());
@@ -87,5 +82,11 @@ record FindCoordinatorHandler(
         .setNodeId(broker.getBrokerId())
         .setHost(broker.getHost())
         .setPort(broker.getKafkaPort());
+  }
+
+  private Result<Member> findGroupCoordinator(String group) {
+    return group.isEmpty()
+        ? Result.ofValue(locator.membership().getLocalMember())
+        : locator.findCoordinator(group);
   }
 }

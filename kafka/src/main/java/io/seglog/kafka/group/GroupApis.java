@@ -26,6 +26,7 @@ import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /** Registers the group APIs, and runs their handlers on the control loop. */
 public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirectory directory) {
@@ -43,6 +44,18 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
         5,
         ListGroupsRequest.class,
         _ -> new GroupAdminHandler(groups)::listGroups);
+    // Version 6 replaces topic names with ids.
+    registerApi(
+        ApiKeys.TXN_OFFSET_COMMIT,
+        5,
+        TxnOffsetCommitRequest.class,
+        call ->
+            new TransactionOffsetHandler(
+                    context.broker(),
+                    call.getConnection().getProfile(),
+                    call.getConnection().getStartNanos(),
+                    createCloser(call))
+                ::commitOffsets);
     registerCoordinatorApi(ApiKeys.JOIN_GROUP, 9);
     registerCoordinatorApi(ApiKeys.SYNC_GROUP, 5);
     registerCoordinatorApi(ApiKeys.LEAVE_GROUP, 5);
@@ -74,6 +87,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             : null;
     return new FindCoordinatorHandler(
             context.broker().groups().getLocator(),
+            context.broker().transactions(),
             profile,
             call.getConnection().getNetwork(),
             selector,

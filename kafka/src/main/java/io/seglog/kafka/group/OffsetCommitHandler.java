@@ -33,6 +33,7 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
+import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit, and OffsetDelete, which is a commit of absent offsets. */
 record OffsetCommitHandler(GroupService groups, CommitSession session, ClientProfile profile) {
@@ -41,12 +42,8 @@ record OffsetCommitHandler(GroupService groups, CommitSession session, ClientPro
     var commit =
         GroupCommitRequest.newBuilder().setGroup(data.groupId()).setSkipsAbsentRanges(true);
     if (data.generationIdOrMemberEpoch() >= 0) {
-      CommittingMember.Builder member =
-          commit
-              .getMemberBuilder()
-              .setMemberId(data.memberId())
-              .setEpoch(data.generationIdOrMemberEpoch());
-      Optional.ofNullable(data.groupInstanceId()).ifPresent(member::setInstanceId);
+      commit.setMember(
+          createMember(data.memberId(), data.generationIdOrMemberEpoch(), data.groupInstanceId()));
     } else {
       commit.setIsFromFormerMember(profile.commitsAsFencedMember() && !data.memberId().isEmpty());
     }
@@ -97,21 +94,40 @@ record OffsetCommitHandler(GroupService groups, CommitSession session, ClientPro
             callback.accept(result.map(outcome -> createDeleteResponse(request.data(), outcome))));
   }
 
-  private static boolean hasValidMetadata(OffsetCommitRequestPartition partition) {
-    return requireNonNullElse(partition.committedMetadata(), "").length()
+  static CommittingMember createMember(String memberId, int epoch, @Nullable String instanceId) {
+    var member = CommittingMember.newBuilder().setMemberId(memberId).setEpoch(epoch);
+    Optional.ofNullable(instanceId).ifPresent(member::setInstanceId);
+    return member.build();
+  }
+
+  static boolean isValidMetadata(@Nullable String metadata) {
+    return requireNonNullElse(metadata, "").length()
         <= OperationValidator.MAX_OFFSET_METADATA_LENGTH;
   }
 
-  private static CommittedOffset toOffset(OffsetCommitRequestPartition partition) {
-    var offset =
+  static CommittedOffset createOffset(
+      int partitionIndex, long offset, int leaderEpoch, @Nullable String metadata) {
+    var committed =
         CommittedOffset.newBuilder()
-            .setRangeIndex(partition.partitionIndex())
-            .setOffset(partition.committedOffset())
-            .setMetadata(requireNonNullElse(partition.committedMetadata(), ""));
-    if (partition.committedLeaderEpoch() >= 0) {
-      offset.setLeaderEpoch(partition.committedLeaderEpoch());
+            .setRangeIndex(partitionIndex)
+            .setOffset(offset)
+            .setMetadata(requireNonNullElse(metadata, ""));
+    if (leaderEpoch >= 0) {
+      committed.setLeaderEpoch(leaderEpoch);
     }
-    return offset.build();
+    return committed.build();
+  }
+
+  private static boolean hasValidMetadata(OffsetCommitRequestPartition partition) {
+    return isValidMetadata(partition.committedMetadata());
+  }
+
+  private static CommittedOffset toOffset(OffsetCommitRequestPartition partition) {
+    return createOffset(
+        partition.partitionIndex(),
+        partition.committedOffset(),
+        partition.committedLeaderEpoch(),
+        partition.committedMetadata());
   }
 
   private ApiMessage createCommitResponse(
@@ -175,7 +191,7 @@ record OffsetCommitHandler(GroupService groups, CommitSession session, ClientPro
         : getError(outcome, partitionIndex);
   }
 
-  private static Errors getError(TopicOffsets outcome, int partitionIndex) {
+  static Errors getError(TopicOffsets outcome, int partitionIndex) {
     if (outcome.hasFailure()) {
       return GroupErrors.toKafkaError(outcome.getFailure());
     }

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
@@ -67,7 +68,7 @@ record OffsetFetchHandler(
     GroupBatches.<OffsetFetchRequestGroup, OffsetFetchResponseGroup>collectResponses(
         groups,
         mergeEntries(request.groups()),
-        (group, done) -> fetchGroup(group, request.version(), done),
+        (group, done) -> fetchGroup(group, request, done),
         responses -> new OffsetFetchResponse.Builder(responses).build(request.version()).data(),
         callback);
   }
@@ -101,7 +102,10 @@ record OffsetFetchHandler(
   }
 
   private void fetchGroup(
-      OffsetFetchRequestGroup group, short version, Consumer<OffsetFetchResponseGroup> callback) {
+      OffsetFetchRequestGroup group,
+      OffsetFetchRequest request,
+      Consumer<OffsetFetchResponseGroup> callback) {
+    short version = request.version();
     // Null selects all topics, and an empty list none.
     var partitionsByTopic = new LinkedHashMap<String, Set<Integer>>();
     if (group.topics() != null) {
@@ -126,8 +130,9 @@ record OffsetFetchHandler(
                   && !partitionsByTopic.isEmpty();
           Result<OffsetFetchResponseGroup> response =
               (failsByPartition ? spreadFailure(result, partitionsByTopic.keySet()) : result)
-                  .flatMap(
-                      offsets -> createGroupResponse(offsets, partitionsByTopic, failsByPartition));
+                  .flatMap(offsets ->
+                      createGroupResponse(
+                          offsets, partitionsByTopic, failsByPartition, request.requireStable()));
           callback.accept(
               response.isSuccess()
                   ? response.getValue().setGroupId(group.groupId())
@@ -220,7 +225,8 @@ record OffsetFetchHandler(
   private static Result<OffsetFetchResponseGroup> createGroupResponse(
       GroupOffsetsResponse offsets,
       Map<String, Set<Integer>> partitionsByTopic,
-      boolean failsByPartition) {
+      boolean failsByPartition,
+      boolean requiresStable) {
     var response = new OffsetFetchResponseGroup();
     for (TopicOffsets topic : offsets.getTopicsList()) {
       boolean isFailed =
@@ -231,28 +237,32 @@ record OffsetFetchHandler(
       }
       var offsetsByIndex = new TreeMap<Integer, CommittedOffset>();
       topic.getOffsetsList().forEach(offset -> offsetsByIndex.put(offset.getRangeIndex(), offset));
+      Set<Integer> unstableIndexes =
+          requiresStable ? Set.copyOf(topic.getPendingRangeIndexesList()) : Set.of();
+      var storedIndexes = new TreeSet<>(offsetsByIndex.keySet());
+      storedIndexes.addAll(unstableIndexes);
       response
           .topics()
           .add(
               new OffsetFetchResponseTopics()
                   .setName(topic.getTopic())
                   .setPartitions(
-                      partitionsByTopic
-                          .getOrDefault(topic.getTopic(), offsetsByIndex.keySet())
-                          .stream()
+                      partitionsByTopic.getOrDefault(topic.getTopic(), storedIndexes).stream()
                           .map(index ->
-                              isFailed
-                                  ? createUnstablePartition(index)
+                              isFailed || unstableIndexes.contains(index)
+                                  ? createUnstablePartition(index, failsByPartition)
                                   : createPartition(index, offsetsByIndex.get(index)))
                           .toList()));
     }
     return Result.ofValue(response);
   }
 
-  private static OffsetFetchResponsePartitions createUnstablePartition(int index) {
+  private static OffsetFetchResponsePartitions createUnstablePartition(
+      int index, boolean isLibrdkafka) {
     return new OffsetFetchResponsePartitions()
         .setPartitionIndex(index)
-        .setCommittedOffset(LIBRDKAFKA_STORED_OFFSET)
+        .setCommittedOffset(
+            isLibrdkafka ? LIBRDKAFKA_STORED_OFFSET : OffsetFetchResponse.INVALID_OFFSET)
         .setErrorCode(Errors.UNSTABLE_OFFSET_COMMIT.code());
   }
 

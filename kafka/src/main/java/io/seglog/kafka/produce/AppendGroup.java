@@ -95,6 +95,7 @@ final class AppendGroup implements KafkaAppendListener {
         profile.failsOnSequenceError() ? GapPolicy.ALLOW_AFTER_UNCLEAN_SEAL : GapPolicy.REFUSE;
     return AppendOptions.ofWriter(
             sequence == null ? clientKey : sequence.producerId(), /* isClientNearby= */ false)
+        .withTransactionMode(append.getTransactionMode())
         .withOrder(append.getOrder(), gapPolicy)
         .withSegmentWait(mayAwaitSegment(tag));
   }

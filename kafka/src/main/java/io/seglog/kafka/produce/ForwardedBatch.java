@@ -15,6 +15,7 @@ import io.seglog.replication.AppendOptions;
 import io.seglog.replication.AppendOptions.GapPolicy;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
+import io.seglog.replication.TransactionMode;
 import io.seglog.runtime.rpc.RpcCall;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,8 @@ final class ForwardedBatch implements KafkaAppendListener {
             .setTopicHigh(key.getTopicHigh())
             .setTopicLow(key.getTopicLow())
             .setIndex(key.getIndex())
+            .setTransactionMode(
+                ForwardAppend.TransactionMode.valueOf(options.transactionMode().name()))
             .setWriterKey(options.writerKey())
             .setSkipsSegmentWait(!options.awaitsSegment())
             .setOrder(ForwardAppend.Order.valueOf(options.order().name()));
@@ -89,6 +92,7 @@ final class ForwardedBatch implements KafkaAppendListener {
         rangeId,
         batch,
         AppendOptions.ofWriter(request.getWriterKey(), /* isClientNearby= */ false)
+            .withTransactionMode(TransactionMode.valueOf(request.getTransactionMode().name()))
             .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW)
             .withSegmentWait(!request.getSkipsSegmentWait()),
         readDuplicateCheck(request, batch),

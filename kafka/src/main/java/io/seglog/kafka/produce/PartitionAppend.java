@@ -13,6 +13,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.BatchOrder;
+import io.seglog.replication.TransactionMode;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
@@ -45,6 +46,7 @@ final class PartitionAppend {
   private @Nullable BatchDigest digest;
   private @Nullable Route describedRoute;
   private @Nullable Route resendRoute;
+  private TransactionMode transactionMode = TransactionMode.NONE;
   private boolean reported;
   private boolean forwarded;
   private @Nullable Failure failure;
@@ -93,6 +95,16 @@ final class PartitionAppend {
   /** Reads a valid batch, and returns null if its producer is not idempotent. */
   @Nullable BatchSequence readSequence() {
     return BatchSequence.readSequence(createView());
+  }
+
+  /** Reads a valid batch. */
+  boolean isTransactional() {
+    return createView().isTransactional();
+  }
+
+  /** Valid once the append is submitted. */
+  TransactionMode getTransactionMode() {
+    return transactionMode;
   }
 
   /** Makes the leader compare the records of a valid batch if its sequence is repeated. */
@@ -167,7 +179,11 @@ final class PartitionAppend {
         // This is the batch's second submission, although the first was to another broker.
         order = tracker.recordSubmission(sequence);
       }
-      if (sequence.epoch() > 0) {
+      if (produce.getTransactionalProducer() != null && isTransactional()) {
+        // An abort removes the batches of an earlier epoch, so they need no comparison.
+        transactionMode =
+            produce.opensTransaction() ? TransactionMode.VERSION_2 : TransactionMode.VERSION_1;
+      } else if (sequence.epoch() > 0) {
         duplicateCheck = tracker.getCompletedOffsets(sequence.producerId());
       } else if (digest != null) {
         duplicateCheck =

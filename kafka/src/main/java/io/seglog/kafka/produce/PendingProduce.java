@@ -14,6 +14,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RetriedSend;
+import io.seglog.transactions.TransactionalProducer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,6 +41,12 @@ final class PendingProduce {
       Failures.create(
           ErrorCode.NOT_LEADER, "the request's timeout may have expired during a broker pause");
 
+  private static final Failure INVALID_TRANSACTIONAL_BATCH =
+      Failures.create(
+          ErrorCode.INVALID_BATCH,
+          "transactional batches need a transactional id, acks other than 0, and one producer id");
+
+  private static final int FIRST_TRANSACTION_OPENING_VERSION = 12;
   private static final int MAX_RETRY_MILLIS = 10_000;
   private static final int UNACKNOWLEDGED_RETRY_MILLIS = 30_000;
 
@@ -70,6 +77,7 @@ final class PendingProduce {
   private int maxBatchBytes;
   private long producerId = BatchView.NO_PRODUCER_ID;
   private @Nullable RetriedSend digest;
+  private @Nullable TransactionalProducer transactionalProducer;
   private boolean outageProbed;
 
   PendingProduce(
@@ -134,7 +142,9 @@ final class PendingProduce {
   }
 
   boolean mayReuseSequences() {
-    return profile.mayReuseSequences(call.getRequest()) && expectsResponse();
+    return profile.mayReuseSequences(call.getRequest())
+        && expectsResponse()
+        && call.getRequest().transactionalId() == null;
   }
 
   /** Returns whether the connection has closed before the response. Thread-safe. */
@@ -145,11 +155,38 @@ final class PendingProduce {
   /** Takes note of an append whose batch is valid. */
   void addValidBatch(PartitionAppend append) {
     BatchSequence sequence = append.readSequence();
+    if (append.isTransactional()) {
+      addTransactionalBatch(append, sequence);
+    }
     if (sequence != null) {
       producerId = sequence.producerId();
       if (mayReuseSequences()) {
         append.computeDigest();
       }
+    }
+  }
+
+  /** Returns the identity that the transactional batches claim, or null if there are none. */
+  @Nullable TransactionalProducer getTransactionalProducer() {
+    return transactionalProducer;
+  }
+
+  /** From version 12 on, a batch opens its transaction by itself (KIP-890). */
+  boolean opensTransaction() {
+    return call.getVersion() >= FIRST_TRANSACTION_OPENING_VERSION;
+  }
+
+  private void addTransactionalBatch(PartitionAppend append, @Nullable BatchSequence sequence) {
+    String id = call.getRequest().transactionalId();
+    TransactionalProducer first = transactionalProducer;
+    if (id == null
+        || sequence == null
+        || !expectsResponse()
+        || (first != null && first.producerId() != sequence.producerId())) {
+      append.reportFailure(INVALID_TRANSACTIONAL_BATCH);
+    } else if (first == null) {
+      transactionalProducer =
+          new TransactionalProducer(id, sequence.producerId(), (short) sequence.epoch());
     }
   }
 

@@ -4,19 +4,15 @@ import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
-import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.runtime.limits.LruCache;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 
-/** Serves the APIs of producers on one loop. */
+/** Serves Produce on one loop. */
 public final class ProduceHandler {
   // A record can wait two intervals. journal/kafka-speed.md compares other values.
   private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(1);
@@ -33,6 +29,7 @@ public final class ProduceHandler {
   /** An eviction costs its producer at most a retry, a new epoch or a failed batch. */
   private final LruCache<ProduceResponder.TrackerKey, SequenceTracker> trackersByKey;
 
+  private final ProducerIdVerifier verifier;
   private final Executor responseExecutor;
   private long sessionCount;
   private boolean draining;
@@ -51,6 +48,7 @@ public final class ProduceHandler {
     this.redirectedBatches = redirectedBatches;
     this.failedSends = failedSends;
     this.directory = directory;
+    verifier = new ProducerIdVerifier(context);
     responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
     trackersByKey =
         new LruCache<>(
@@ -66,8 +64,6 @@ public final class ProduceHandler {
             call.getConnection()
                 .getState(ProduceSession.class, this::createSession)
                 .handleProduce(call));
-    registry.registerApi(
-        ApiKeys.INIT_PRODUCER_ID, 5, InitProducerIdRequest.class, this::initializeProducer);
   }
 
   ProduceResponder getResponder(KafkaConnection connection) {
@@ -93,16 +89,7 @@ public final class ProduceHandler {
     if (draining) {
       responder.closeOutputBetweenRequests();
     }
-    return new ProduceSession(context, directory, routes, connection, redirectedBatches, responder);
-  }
-
-  /** Ids are random, so a new producer depends on no shard. */
-  private void initializeProducer(KafkaCall<InitProducerIdRequest> call) {
-    if (call.getRequest().data().transactionalId() != null) {
-      call.sendError(Errors.UNSUPPORTED_VERSION.exception("transactions are not supported"));
-    } else {
-      long producerId = context.getEnvironment().random().nextLong(Long.MAX_VALUE);
-      call.sendResponse(new InitProducerIdResponseData().setProducerId(producerId));
-    }
+    return new ProduceSession(
+        context, directory, routes, connection, redirectedBatches, responder, verifier);
   }
 }

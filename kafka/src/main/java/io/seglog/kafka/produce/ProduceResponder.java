@@ -266,6 +266,7 @@ final class ProduceResponder {
     combinesPartitions |= produce.getAppends().size() > 1;
     return combinesPartitions
         && pipelining
+        && produce.getTransactionalProducer() == null
         && produce.getMaxBatchBytes() < MAX_DELAYED_BATCH_BYTES
         && produce.getCall().getRequest().acks() != 0;
   }

@@ -9,6 +9,8 @@ import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -23,7 +25,10 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -34,6 +39,7 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
@@ -42,10 +48,12 @@ import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which permission each Kafka request needs. It refuses a request that it does not list.
@@ -109,15 +117,11 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
 
   private Errors checkRequest(AbstractRequest request) {
     return switch (request.data()) {
-      case DescribeClusterRequestData _,
-          InitProducerIdRequestData _,
-          FindCoordinatorRequestData _,
-          ListGroupsRequestData _ ->
+      case DescribeClusterRequestData _, FindCoordinatorRequestData _, ListGroupsRequestData _ ->
           Errors.NONE;
       // The handlers of these check each topic, through a restricted TopicDirectory and TopicAdmin.
       case MetadataRequestData _,
           DescribeTopicPartitionsRequestData _,
-          ProduceRequestData _,
           FetchRequestData _,
           ListOffsetsRequestData _,
           OffsetForLeaderEpochRequestData _,
@@ -129,6 +133,23 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
           AlterConfigsRequestData _,
           IncrementalAlterConfigsRequestData _ ->
           Errors.NONE;
+      // The handlers of these check each transactional id or topic.
+      case ListTransactionsRequestData _,
+          DescribeTransactionsRequestData _,
+          DescribeProducersRequestData _ ->
+          Errors.NONE;
+      // The handlers of these two check each topic too.
+      case ProduceRequestData data -> checkProducer(data.transactionalId());
+      case AddPartitionsToTxnRequestData data -> checkProducer(data.v3AndBelowTransactionalId());
+      case InitProducerIdRequestData data -> checkProducer(data.transactionalId());
+      case EndTxnRequestData data -> checkProducer(data.transactionalId());
+      case AddOffsetsToTxnRequestData data ->
+          checkTransactionalConsumer(data.transactionalId(), data.groupId(), Stream.empty());
+      case TxnOffsetCommitRequestData data ->
+          checkTransactionalConsumer(
+              data.transactionalId(),
+              data.groupId(),
+              data.topics().stream().map(topic -> topic.name()));
       case DescribeLogDirsRequestData _ ->
           topics.getPrincipal().checkClusterAccess(Permission.DESCRIBE) == null
               ? Errors.NONE
@@ -162,6 +183,23 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
     return data.subscribedTopicRegex() != null && !data.subscribedTopicRegex().isEmpty()
         ? Stream.of("")
         : Stream.ofNullable(data.subscribedTopicNames()).flatMap(List::stream);
+  }
+
+  /** A producer without a {@code transactionalId} needs only the permissions for its topics. */
+  private Errors checkProducer(@Nullable String transactionalId) {
+    return transactionalId == null
+            || topics
+                    .getPrincipal()
+                    .checkAccess(Permission.WRITE, ResourceKind.TRANSACTIONAL_ID, transactionalId)
+                == null
+        ? Errors.NONE
+        : Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+  }
+
+  private Errors checkTransactionalConsumer(
+      String transactionalId, String group, Stream<String> topicNames) {
+    Errors error = checkProducer(transactionalId);
+    return error == Errors.NONE ? checkConsumer(group, topicNames) : error;
   }
 
   private Errors checkConsumer(String group, Stream<String> topicNames) {

@@ -31,6 +31,7 @@ final class ReadExecutor {
   private final RangeLeaderAssigner assigner;
   private final RangeBudget budget;
   private final ShardClock clock;
+  private final PendingOffsetResolver pendingOffsets;
   private final BatchScheduler<Read> scheduler;
   private final LongAdder readCount;
   private boolean closed;
@@ -41,7 +42,9 @@ final class ReadExecutor {
       ShardState state,
       RangeLeaderAssigner assigner,
       RangeBudget budget,
-      ShardClock clock) {
+      ShardClock clock,
+      PendingOffsetResolver pendingOffsets) {
+    this.pendingOffsets = pendingOffsets;
     this.clock = clock;
     this.budget = budget;
     this.group = group;
@@ -77,13 +80,16 @@ final class ReadExecutor {
   private void runBatch(List<Read> batch, Runnable onDone) {
     group.awaitReadIndex(result -> {
       // After leadership has ended, a snapshot may have replaced this object's state.
-      batch.forEach(result.isSuccess() && !closed ? this::repairRoutes : ReadExecutor::rejectRead);
+      batch.forEach(result.isSuccess() && !closed ? this::prepareAnswer : ReadExecutor::rejectRead);
       onDone.run();
     });
   }
 
-  /** Answers {@code read} once the idle ranges that it reports have usable leaders. */
-  private void repairRoutes(Read read) {
+  /**
+   * Answers {@code read} once the idle ranges that it reports have usable leaders, and the offsets
+   * that it reports have the outcomes of their transactions.
+   */
+  private void prepareAnswer(Read read) {
     Operation operation = read.operation();
     Runnable answer = () -> answerRead(read);
     switch (operation.getKindCase()) {
@@ -102,6 +108,16 @@ final class ReadExecutor {
               operation.getGetRange().getUnreachableBrokerIdsList(),
               answer);
       case LIST_SEGMENTS -> repairRoute(operation.getListSegments().getRange(), List.of(), answer);
+      case FETCH_OFFSETS ->
+          pendingOffsets.resolveEntry(
+              operation.getFetchOffsets(),
+              () -> {
+                if (closed) {
+                  rejectRead(read);
+                } else {
+                  answer.run();
+                }
+              });
       default -> answer.run();
     }
   }

@@ -5,6 +5,7 @@ import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.protocol.Result;
@@ -32,6 +33,7 @@ record ShardContext(
     long maxQueueBytes,
     ShardCapacity capacity,
     Supplier<RegisterClient> registers,
+    Supplier<TransactionResolver> transactions,
     Executor guard) {
   private static final long REPLICA_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -41,7 +43,8 @@ record ShardContext(
       Placement placement,
       Settings settings,
       ShardCapacity capacity,
-      Supplier<RegisterClient> registers) {
+      Supplier<RegisterClient> registers,
+      Supplier<TransactionResolver> transactions) {
     this(
         rpc,
         new BrokerRelay(rpc, membership),
@@ -53,6 +56,7 @@ record ShardContext(
         settings.getValue(MetadataSettings.QUEUE_BYTES),
         capacity,
         registers,
+        transactions,
         Runnable::run);
   }
 
@@ -68,6 +72,7 @@ record ShardContext(
         maxQueueBytes,
         capacity,
         registers,
+        transactions,
         shardGuard);
   }
 

@@ -37,6 +37,7 @@ final class ShardMaintenance implements ShardListener {
   private final GroupStateExpirer groupStateExpirer;
   private final OrphanedGroupScanner orphanScanner;
   private final RegisterMaintenance registerMaintenance;
+  private final PendingOffsetResolver pendingOffsets;
   private final Cancellable timer;
 
   ShardMaintenance(
@@ -44,7 +45,9 @@ final class ShardMaintenance implements ShardListener {
       ShardInfo shard,
       ShardState state,
       CommandProposer proposer,
-      RangeBudget budget) {
+      RangeBudget budget,
+      PendingOffsetResolver pendingOffsets) {
+    this.pendingOffsets = pendingOffsets;
     changeNotifier = new RangeChangeNotifier(context);
     deletionNotices =
         ReplicaBatcher.ofNotices(
@@ -146,6 +149,7 @@ final class ShardMaintenance implements ShardListener {
     timer.cancel();
     retention.close();
     repairPlanner.close();
+    pendingOffsets.close();
   }
 
   private void runTick() {
@@ -160,5 +164,6 @@ final class ShardMaintenance implements ShardListener {
     orphanScanner.runTick();
     groupStateExpirer.runTick(TICK_NANOS);
     registerMaintenance.runTick();
+    pendingOffsets.runTick();
   }
 }

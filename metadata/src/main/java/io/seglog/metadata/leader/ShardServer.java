@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
+import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.Operations;
@@ -32,6 +33,7 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   private final ShardContext context;
   private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
   private @Nullable RegisterClient registers;
+  private @Nullable TransactionResolver transactions;
 
   public ShardServer(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
     MemoryTree memory = rpc.getEnvironment().memory();
@@ -42,7 +44,8 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             placement,
             settings,
             new ShardCapacity(settings, memory, shardsById::size),
-            () -> requireNonNull(registers));
+            () -> requireNonNull(registers),
+            () -> requireNonNull(transactions));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
     rpc.registerMethod(
         Operations.READ_REPLICA_TOPIC,
@@ -82,6 +85,11 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   /** Gives the leaders their proposer. Call it in the task that creates this server. */
   public void setRegisterClient(RegisterClient client) {
     registers = client;
+  }
+
+  /** Lets the leaders resolve pending offsets. Call it in the task that creates this server. */
+  public void setTransactionResolver(TransactionResolver resolver) {
+    transactions = resolver;
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.GroupEpoch;
 import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.StartChange;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
@@ -50,6 +51,7 @@ public final class OffsetSession {
   private record Commit(
       List<CommittedOffset> offsets,
       List<StartChange> startChanges,
+      List<PendingOffsets> pendingOffsets,
       long sizeBytes,
       Consumer<Result<Empty>> callback) {}
 
@@ -66,7 +68,10 @@ public final class OffsetSession {
   private final SessionStarts starts;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
-  /** The values that the shard is known to hold. */
+  /** The ranges that have had a committed offset, or a pending one when the session opened. */
+  private final BitSet usedRanges = new BitSet();
+
+  /** The values that the shard is known to hold, in ranges without a pending offset. */
   private final Map<Integer, CommittedOffset> confirmedOffsets = new HashMap<>();
 
   /** The ranges that have had an offset, also while a write makes its value unknown. */
@@ -110,6 +115,8 @@ public final class OffsetSession {
     hasMembers = stored.getHasMembers();
     confirmedHasMembers = hasMembers;
     stored.getOffsetsList().forEach(this::confirmOffset);
+    stored.getPendingRangeIndexesList().forEach(usedRanges::set);
+    stored.getPendingRangeIndexesList().forEach(confirmedOffsets::remove);
     starts = new SessionStarts(stored.getStarts());
     sendTask = new CoalescedTask(eventLoop, this::sendCommits);
   }
@@ -240,6 +247,22 @@ public final class OffsetSession {
       List<CommittedOffset> offsets,
       List<StartChange> startChanges,
       Consumer<Result<Empty>> callback) {
+    addCommit(
+        offsets,
+        CommitOffsets.newBuilder().addAllOffsets(offsets).addAllStartChanges(startChanges).build(),
+        callback);
+  }
+
+  /** Stores offsets that take effect when their transaction commits. */
+  public void addPendingOffsets(PendingOffsets pending, Consumer<Result<Empty>> callback) {
+    addCommit(
+        pending.getOffsetsList(),
+        CommitOffsets.newBuilder().addPendingOffsets(pending).build(),
+        callback);
+  }
+
+  private void addCommit(
+      List<CommittedOffset> offsets, CommitOffsets message, Consumer<Result<Empty>> callback) {
     Failure refusal =
         queueBytes < MAX_QUEUE_BYTES
             ? OperationValidator.validateOffsets(offsets)
@@ -249,12 +272,11 @@ public final class OffsetSession {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(refusal)));
       return;
     }
-    var message =
-        CommitOffsets.newBuilder().addAllOffsets(offsets).addAllStartChanges(startChanges).build();
     var commit =
         new Commit(
             message.getOffsetsList(),
             message.getStartChangesList(),
+            message.getPendingOffsetsList(),
             Operations.estimateQueuedBytes(message),
             callback);
     queue.add(commit);
@@ -284,8 +306,8 @@ public final class OffsetSession {
             .setHasKafkaReaders(false)
             .build());
     commitOffsets(
-        confirmedOffsets.keySet().stream()
-            .map(index -> CommittedOffset.newBuilder().setRangeIndex(index).build())
+        usedRanges.stream()
+            .mapToObj(index -> CommittedOffset.newBuilder().setRangeIndex(index).build())
             .toList(),
         callback);
   }
@@ -326,7 +348,9 @@ public final class OffsetSession {
           .flatMap(change -> change.getRangesList().stream())
           .forEach(start -> confirmedOffsets.remove(start.getRangeIndex()));
     }
-    Operation request = createRequest(changes.values(), startChanges);
+    List<PendingOffsets> pendingOffsets =
+        commits.stream().flatMap(commit -> commit.pendingOffsets().stream()).toList();
+    Operation request = createRequest(changes.values(), startChanges, pendingOffsets);
     boolean sentHasMembers = hasMembers;
     if (!Objects.equals(confirmedHasMembers, hasMembers)) {
       confirmedHasMembers = null;
@@ -343,9 +367,18 @@ public final class OffsetSession {
           if (result.isSuccess()) {
             changes.values().forEach(this::confirmOffset);
             result.getValue().getGroupOffsets().getOffsetsList().forEach(this::confirmOffset);
+            result
+                .getValue()
+                .getGroupOffsets()
+                .getPendingRangeIndexesList()
+                .forEach(confirmedOffsets::remove);
             confirmedHasMembers = sentHasMembers;
             isWriteUnresolved = false;
           }
+          // A transaction changes its ranges without this session.
+          pendingOffsets.stream()
+              .flatMap(pending -> pending.getOffsetsList().stream())
+              .forEach(offset -> confirmedOffsets.remove(offset.getRangeIndex()));
           completeCommits(commits, result.flatMap(_ -> Result.DONE));
         });
   }
@@ -355,14 +388,22 @@ public final class OffsetSession {
       isolatedCommitCount--;
       return List.of(queue.remove());
     }
-    List<Commit> commits = List.copyOf(queue);
-    queue.clear();
+    // The shard applies a request's pending offsets last, so no plain commit may follow them.
+    var commits = new ArrayList<Commit>();
+    boolean hasPendingOffsets = false;
+    while (!queue.isEmpty() && (!hasPendingOffsets || queue.element().offsets().isEmpty())) {
+      hasPendingOffsets |= !queue.element().pendingOffsets().isEmpty();
+      commits.add(queue.remove());
+    }
     return commits;
   }
 
   private Operation createRequest(
-      Collection<CommittedOffset> changes, List<StartChange> startChanges) {
+      Collection<CommittedOffset> changes,
+      List<StartChange> startChanges,
+      List<PendingOffsets> pendingOffsets) {
     if (changes.isEmpty()
+        && pendingOffsets.isEmpty()
         && startChanges.isEmpty()
         && !isRefreshDue
         && !isWriteUnresolved
@@ -377,6 +418,7 @@ public final class OffsetSession {
             .setHasMembers(hasMembers)
             .setOutageCount(outageCount)
             .addAllStartChanges(startChanges)
+            .addAllPendingOffsets(pendingOffsets)
             .addAllOffsets(changes);
     return Operation.newBuilder().setCommitOffsets(commit).build();
   }
@@ -401,6 +443,7 @@ public final class OffsetSession {
 
   private void confirmOffset(CommittedOffset offset) {
     confirmedOffsets.put(offset.getRangeIndex(), offset);
+    usedRanges.set(offset.getRangeIndex());
     committedRanges.set(offset.getRangeIndex(), offset.hasOffset() && offset.getOffset() >= 0);
   }
 }

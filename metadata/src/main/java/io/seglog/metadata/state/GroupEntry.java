@@ -4,8 +4,10 @@ import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.EndPendingOffsets;
 import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.shard.GroupRecord;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ final class GroupEntry {
 
   private final Map<Integer, CommittedOffset> offsetsByRange = new TreeMap<>();
   private final EntryStarts starts;
+  private final PendingOffsetList pending;
   private AdvanceGroupEpoch advance;
   private long epoch;
   private long lastSequence;
@@ -36,6 +39,7 @@ final class GroupEntry {
     hasMembers = record.getOffsets().getHasMembers();
     coordinatorChanged = record.getOffsets().getCoordinatorChanged();
     record.getOffsets().getOffsetsList().forEach(this::storeOffset);
+    pending = new PendingOffsetList(record);
     starts = new EntryStarts(record.getOffsets().getStarts());
   }
 
@@ -47,8 +51,9 @@ final class GroupEntry {
     return lastSequence;
   }
 
+  /** An entry with pending offsets does not expire. */
   long getExpiryMillis() {
-    return expiryMillis;
+    return pending.isEmpty() ? expiryMillis : Expiry.NEVER;
   }
 
   /** Returns the time since the last advance or commit, or 0 if the offsets never expire. */
@@ -60,12 +65,16 @@ final class GroupEntry {
 
   /** Excludes the start positions. */
   long getSizeBytes() {
-    return sizeBytes;
+    return sizeBytes + pending.getSizeBytes();
   }
 
   /** Returns the heap, beyond {@link #getSizeBytes}, of non-ASCII metadata and its snapshot. */
   long getEncodingBytes() {
     return encodingBytes;
+  }
+
+  PendingOffsetList getPending() {
+    return pending;
   }
 
   EntryStarts getStarts() {
@@ -80,7 +89,7 @@ final class GroupEntry {
 
   /** Returns whether the entry holds nothing but its epoch. */
   boolean isEmpty() {
-    return offsetsByRange.isEmpty() && !hasMembers && starts.isEmpty();
+    return offsetsByRange.isEmpty() && !hasMembers && starts.isEmpty() && pending.isEmpty();
   }
 
   boolean hasMembers() {
@@ -116,10 +125,9 @@ final class GroupEntry {
   }
 
   void applyCommit(CommitOffsets commit, long timeMillis) {
-    for (CommittedOffset offset : commit.getOffsetsList()) {
-      storeOffset(offset);
-      starts.removeRange(offset.getRangeIndex());
-    }
+    applyOffsets(commit.getOffsetsList());
+    pending.removeRanges(commit.getOffsetsList());
+    commit.getPendingOffsetsList().forEach(pending::addWrite);
     if (commit.hasHasMembers()) {
       hasMembers = commit.getHasMembers();
     }
@@ -132,6 +140,13 @@ final class GroupEntry {
     expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
   }
 
+  void endTransaction(EndPendingOffsets end, long timeMillis) {
+    applyOffsets(pending.endTransaction(end.getTransaction(), end.getCommits()));
+    if (expiryMillis <= timeMillis) {
+      expiryMillis = Expiry.computeExpiryMillis(timeMillis, advance.getRetentionMillis());
+    }
+  }
+
   GroupOffsets.Builder toOffsets() {
     return GroupOffsets.newBuilder()
         .setEpoch(epoch)
@@ -141,12 +156,20 @@ final class GroupEntry {
   }
 
   GroupRecord toRecord() {
-    return GroupRecord.newBuilder()
+    return pending
+        .writeTo(GroupRecord.newBuilder())
         .setAdvance(advance)
         .setOffsets(toOffsets().setStarts(starts.toRecord()))
         .setLastSequence(lastSequence)
         .setExpiryMillis(expiryMillis)
         .build();
+  }
+
+  private void applyOffsets(List<CommittedOffset> offsets) {
+    for (CommittedOffset offset : offsets) {
+      storeOffset(offset);
+      starts.removeRange(offset.getRangeIndex());
+    }
   }
 
   private void storeOffset(CommittedOffset offset) {
@@ -159,13 +182,13 @@ final class GroupEntry {
     }
   }
 
-  private static long estimateEncodingBytes(@Nullable CommittedOffset offset) {
+  static long estimateEncodingBytes(@Nullable CommittedOffset offset) {
     return offset == null || !offset.hasOffset()
         ? 0
         : 2L * (ByteBufUtil.utf8Bytes(offset.getMetadata()) - offset.getMetadata().length());
   }
 
-  private static long estimateSizeBytes(@Nullable CommittedOffset offset) {
+  static long estimateSizeBytes(@Nullable CommittedOffset offset) {
     return offset == null || !offset.hasOffset()
         ? 0
         : OFFSET_SIZE_BYTES + 2L * offset.getMetadata().length();

@@ -6,6 +6,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.EndPendingOffsets;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupEpoch;
@@ -16,7 +17,9 @@ import io.seglog.protocol.message.GroupTopicPage;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.ListGroupTopics;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.StartChange;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
 import java.util.Collection;
@@ -26,7 +29,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The committed offsets and start positions of all groups in a shard's topics. */
@@ -48,19 +53,22 @@ final class OffsetTable {
 
   private static final TopicId MIN_TOPIC_ID = new TopicId(Long.MIN_VALUE, Long.MIN_VALUE);
 
+  private static final Comparator<Key> KEY_ORDER =
+      Comparator.comparing(Key::group).thenComparing(Key::topicId);
+
   private record Key(String group, TopicId topicId) {
     Key(GroupTopic key) {
       this(key.getGroup(), TopicId.fromKey(key.getTopicId()));
     }
   }
 
-  private final NavigableMap<Key, GroupEntry> entriesInGroupOrder =
-      new TreeMap<>(Comparator.comparing(Key::group).thenComparing(Key::topicId));
+  private final NavigableMap<Key, GroupEntry> entriesInGroupOrder = new TreeMap<>(KEY_ORDER);
   private final Map<TopicId, Map<String, GroupEntry>> entriesByTopic = new HashMap<>();
 
   /** The entries that only show an earlier write, such as those of a deleted group. */
   private final NavigableMap<Long, GroupEntry> tombstonesByEpoch = new TreeMap<>();
 
+  private final Set<Key> pendingKeys = new TreeSet<>(KEY_ORDER);
   private final ResetMarkers markers;
   private long lastEpoch;
   private long entryBytes;
@@ -171,6 +179,32 @@ final class OffsetTable {
         .flatMap(entry -> applyCommit(topic, entry, commit, context));
   }
 
+  Result<Reply> endPendingOffsets(EndPendingOffsets end, CommandContext context) {
+    GroupEntry entry = findEntry(end.getKey());
+    if (entry != null) {
+      countEntry(entry, -1);
+      entry.endTransaction(end, context.timeMillis());
+      countEntry(entry, 1);
+      indexTombstone(entry);
+      context
+          .listener()
+          .onExpirySet(TopicId.fromKey(end.getKey().getTopicId()), entry.getExpiryMillis());
+    }
+    return Reply.EMPTY;
+  }
+
+  List<GroupTopic> listPendingEntries() {
+    return pendingKeys.stream()
+        .map(key ->
+            GroupTopic.newBuilder().setGroup(key.group()).setTopicId(key.topicId().toKey()).build())
+        .toList();
+  }
+
+  List<TransactionKey> listPendingTransactions(GroupTopic key) {
+    GroupEntry entry = pendingKeys.isEmpty() ? null : findEntry(key);
+    return entry == null ? List.of() : entry.getPending().listTransactions();
+  }
+
   Result<Reply> deleteOffsets(GroupEpoch writer) {
     if (findEntry(writer.getKey()) == null) {
       return Reply.EMPTY;
@@ -197,7 +231,11 @@ final class OffsetTable {
     GroupEntry entry = findEntry(key);
     return entry == null
         ? GroupOffsets.getDefaultInstance()
-        : entry.toOffsets().setStarts(describeStarts(topic, entry)).build();
+        : entry
+            .toOffsets()
+            .addAllPendingRangeIndexes(entry.getPending().listRangeIndexes())
+            .setStarts(describeStarts(topic, entry))
+            .build();
   }
 
   GroupTopicPage listPage(ListGroupTopics request, int limit, TopicTable topics) {
@@ -279,6 +317,15 @@ final class OffsetTable {
           encodingGrowthBytes += Math.max(0, entry.computeEncodingGrowthBytes(offset));
         }
       }
+      for (PendingOffsets write : commit.getPendingOffsetsList()) {
+        for (CommittedOffset offset : write.getOffsetsList()) {
+          Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
+          if (failure != null) {
+            return Result.ofFailure(failure);
+          }
+        }
+        growthBytes += PendingOffsetList.estimateSizeBytes(write);
+      }
       if (growthBytes + encodingGrowthBytes > 0
           && (entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES
               || !reserveCapacity(growthBytes + encodingGrowthBytes, entry, context))) {
@@ -292,7 +339,10 @@ final class OffsetTable {
     boolean commitsRanges =
         commit.getStartChangesList().stream().anyMatch(StartChange::getCommitsRanges);
     return Result.ofValue(() -> {
-      GroupOffsets.Builder reply = commitsRanges ? entry.toOffsets() : GroupOffsets.newBuilder();
+      GroupOffsets.Builder reply =
+          commitsRanges
+              ? entry.toOffsets().addAllPendingRangeIndexes(entry.getPending().listRangeIndexes())
+              : GroupOffsets.newBuilder();
       return OperationResult.newBuilder()
           .setGroupOffsets(reply.setStarts(describeStarts(topic, entry)))
           .build();
@@ -334,7 +384,11 @@ final class OffsetTable {
       }
       entry.getStarts().applyChange(topic, entry, change, maxStartBytes);
     }
+    boolean hadPendingOffsets = !entry.getPending().isEmpty();
     entry.applyCommit(commit, context.timeMillis());
+    if (hadPendingOffsets) {
+      context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
+    }
     if (entry.isEmpty()) {
       entry.getStarts().clearRangeCount();
     }
@@ -411,6 +465,14 @@ final class OffsetTable {
     entryBytes += sign * entry.getSizeBytes();
     encodingBytes += sign * entry.getEncodingBytes();
     startBytes += sign * entry.getStarts().getSizeBytes();
+    if (!entry.getPending().isEmpty()) {
+      var key = new Key(entry.getAdvance().getKey());
+      if (sign > 0) {
+        pendingKeys.add(key);
+      } else {
+        pendingKeys.remove(key);
+      }
+    }
   }
 
   private static Result<Reply> createCapacityFailure(CommandContext context) {

@@ -25,6 +25,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.ShardGeneration;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
@@ -116,6 +117,16 @@ public final class ShardState {
 
   public GroupStateTable getGroupStates() {
     return groupStates;
+  }
+
+  /** Returns the groups and topics that have pending offsets. */
+  public List<GroupTopic> listPendingEntries() {
+    return offsets.listPendingEntries();
+  }
+
+  /** Returns the transactions with pending offsets for {@code key}, the oldest first. */
+  public List<TransactionKey> listPendingTransactions(GroupTopic key) {
+    return offsets.listPendingTransactions(key);
   }
 
   /** Includes the group states, which use what the offsets leave of their limit. */
@@ -280,6 +291,8 @@ public final class ShardState {
                       topic, command.getEvictProducerState(), context));
       case LIMIT_SEAL_TIMES -> sealTimes.limitSealTimes(context);
       case EXPIRE_GROUP_STATES -> groupStates.expireEntries(command.getExpireGroupStates());
+      case END_PENDING_OFFSETS ->
+          offsets.endPendingOffsets(command.getEndPendingOffsets(), context);
       case KIND_NOT_SET -> throw new MalformedDataException("command kind is unknown");
     };
   }

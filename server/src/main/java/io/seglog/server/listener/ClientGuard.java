@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AbortTransactionRequest;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
@@ -17,13 +18,19 @@ import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupName;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.OpenTransaction;
+import io.seglog.protocol.message.RangeProducer;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.protocol.message.TransactionListing;
+import io.seglog.protocol.message.TransactionalIdDescription;
+import io.seglog.protocol.message.TransactionalIdName;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.security.AppendGate;
+import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
@@ -105,6 +112,20 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
       case DELETE_GROUP ->
           callback.accept(
               checkGroup(Permission.DELETE, ((GroupName) call.getRequest()).getGroup()));
+      // filterResponse removes the ids that the principal may not describe.
+      case LIST_TRANSACTIONS -> handler.run();
+      case DESCRIBE_TRANSACTIONAL_ID ->
+          callback.accept(
+              checkTransactionalId(
+                  Permission.DESCRIBE,
+                  ((TransactionalIdName) call.getRequest()).getTransactionalId()));
+      case ABORT_TRANSACTION -> {
+        var request = (AbortTransactionRequest) call.getRequest();
+        callback.accept(
+            request.hasProducerId()
+                ? checkCluster(Permission.ALTER)
+                : checkTransactionalId(Permission.WRITE, request.getTransactionalId()));
+      }
       case GET_USAGE ->
           callback.accept(
               Result.fromRefusal(
@@ -132,6 +153,9 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
       case BrokerStatus status -> authorizer.getPrincipal().filterStalledRanges(status);
       case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
       case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
+      case TransactionListing listing -> filterTransactions(listing);
+      case TransactionalIdDescription id ->
+          id.toBuilder().setOpenTransactions(filterTransactions(id.getOpenTransactions())).build();
       case GroupOffsetsResponse offsets ->
           offsets.toBuilder()
               .clearTopics()
@@ -182,6 +206,32 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
 
   private Result<Empty> checkCluster(Permission permission) {
     return Result.fromRefusal(authorizer.getPrincipal().checkClusterAccess(permission));
+  }
+
+  private Result<Empty> checkTransactionalId(Permission permission, String transactionalId) {
+    return Result.fromRefusal(
+        authorizer
+            .getPrincipal()
+            .checkAccess(permission, ResourceKind.TRANSACTIONAL_ID, transactionalId));
+  }
+
+  /** A transaction whose register is lost has no id, so it needs the permission for the cluster. */
+  private TransactionListing filterTransactions(TransactionListing listing) {
+    Principal principal = authorizer.getPrincipal();
+    TransactionListing.Builder visible = listing.toBuilder().clearTransactions();
+    for (OpenTransaction open : listing.getTransactionsList()) {
+      if (open.getTransactionalId().isEmpty()
+          ? principal.isAllowed(Permission.DESCRIBE, ResourceKind.CLUSTER, "")
+          : principal.isAllowed(
+              Permission.DESCRIBE, ResourceKind.TRANSACTIONAL_ID, open.getTransactionalId())) {
+        visible.addTransactions(
+            open.toBuilder()
+                .clearRanges()
+                .addAllRanges(
+                    principal.filterTopics(open.getRangesList(), RangeProducer::getTopicName)));
+      }
+    }
+    return visible.build();
   }
 
   private Result<Empty> checkGroup(Permission permission, String group) {

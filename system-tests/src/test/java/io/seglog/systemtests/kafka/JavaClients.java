@@ -72,7 +72,7 @@ public record JavaClients(TestCluster cluster) {
             "earliest"));
   }
 
-  private KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
+  KafkaConsumer<String, String> createConsumer(Map<String, Object> overrides) {
     return new KafkaConsumer<>(
         createConfig(overrides), new StringDeserializer(), new StringDeserializer());
   }

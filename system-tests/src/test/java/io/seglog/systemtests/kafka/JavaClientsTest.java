@@ -23,14 +23,12 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
-import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AlterConfigsRequest;
@@ -239,16 +237,6 @@ class JavaClientsTest {
                   .offset())
           .isEqualTo(endOffset);
       assertThat(topic.findEndOffset(0)).isEqualTo(endOffset + 1);
-    }
-  }
-
-  @Test
-  void refusesTransactionsWithoutRetries() {
-    try (var producer = clients.createProducer(Map.of("transactional.id", "transfer"))) {
-      assertThatThrownBy(producer::initTransactions)
-          .isInstanceOf(KafkaException.class)
-          .isNotInstanceOf(RetriableException.class)
-          .hasMessageContaining("supports neither transactions");
     }
   }
 

@@ -1,0 +1,242 @@
+package io.seglog.benchmarks.comparison;
+
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.Ports;
+import io.seglog.cli.launcher.TemporaryCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Counts the transactions that Kafka's Java producers commit on each system, alternately. */
+@Command(
+    name = "transaction-benchmark",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    description =
+        "Measures transactions per second beside Kafka, on 3 brokers, and verifies that"
+            + " read_committed returns each record once.")
+public final class TransactionBenchmark implements Callable<Integer> {
+  private static final int BROKER_COUNT = 3;
+  private static final int VALUE_BYTES = 100;
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
+
+  /** {@code latenciesNanos} has the transactions after the warm-up. */
+  private record ProducerResult(long commitCount, List<Long> latenciesNanos) {}
+
+  @Option(
+      names = "--producers",
+      split = ",",
+      paramLabel = "N",
+      description = "Producer counts, each measured in turn.")
+  List<Integer> producerCounts = List.of(32, 1);
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      description = "Partitions that each transaction writes, with one record each.")
+  int partitionCount = 4;
+
+  @Option(
+      names = "--warmup-seconds",
+      paramLabel = "N",
+      description = "Unmeasured time of each count.")
+  int warmupSeconds = 20;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "Measured time of each count.")
+  int measuredSeconds = 10;
+
+  @Option(
+      names = "--systems",
+      split = ",",
+      paramLabel = "NAME",
+      description = "seglog, kafka, or the HOST:PORT of a running cluster.")
+  List<String> systems = List.of("seglog", "kafka");
+
+  @Option(names = "--rounds", paramLabel = "N", description = "Runs of each system.")
+  int roundCount = 3;
+
+  @Option(names = "--dir", paramLabel = "D", description = "Parent of the data directories.")
+  Path directory = PeerProcesses.HOME.resolve("target");
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new TransactionBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, ExecutionException, InterruptedException {
+    Files.createDirectories(directory);
+    for (int round = 0; round < roundCount; round++) {
+      for (String system : systems) {
+        switch (system) {
+          case "seglog" -> runSeglog();
+          case "kafka" -> runKafka();
+          default -> measureSystem(system, system);
+        }
+      }
+    }
+    return 0;
+  }
+
+  private void runSeglog() throws ExecutionException, InterruptedException {
+    var options =
+        new ClusterOptions(
+            0,
+            BROKER_COUNT,
+            Ports.findFreeBasePort(BROKER_COUNT),
+            PeerProcesses.CORES_PER_NODE,
+            3L << 30,
+            Map.of(),
+            List.of(),
+            null);
+    try (var cluster = new TemporaryCluster(directory, _ -> {})) {
+      measureSystem(
+          "seglog", cluster.getCluster().startCluster(BROKER_COUNT, options).kafkaBootstrap());
+    }
+  }
+
+  /** With the default backoff of 20 ms, each of Kafka's transactions would wait that long. */
+  private void runKafka() throws IOException, ExecutionException, InterruptedException {
+    try (var processes = new PeerProcesses("kafka", directory)) {
+      measureSystem(
+          "kafka",
+          KafkaCluster.startCluster(
+              processes,
+              /* syncsEachWrite= */ false,
+              BROKER_COUNT,
+              "2g",
+              Map.of("add.partitions.to.txn.retry.backoff.ms", 1)));
+    }
+  }
+
+  private void measureSystem(String system, String bootstrap)
+      throws ExecutionException, InterruptedException {
+    for (int producerCount : producerCounts) {
+      String topic = "transactions-" + UUID.randomUUID();
+      try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+        admin
+            .createTopics(List.of(new NewTopic(topic, producerCount * partitionCount, (short) 3)))
+            .all()
+            .get();
+      }
+      long startNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(warmupSeconds);
+      List<ProducerResult> results;
+      try (var executor = Executors.newFixedThreadPool(producerCount)) {
+        results =
+            IntStream.range(0, producerCount)
+                .mapToObj(index ->
+                    CompletableFuture.supplyAsync(
+                        () -> runProducer(bootstrap, topic, index, startNanos), executor))
+                .toList()
+                .stream()
+                .map(CompletableFuture::join)
+                .toList();
+      }
+      verifyRecords(bootstrap, topic, results);
+      long[] latenciesNanos =
+          results.stream()
+              .flatMapToLong(result -> result.latenciesNanos().stream().mapToLong(Long::longValue))
+              .sorted()
+              .toArray();
+      System.out.printf(
+          Locale.ROOT,
+          "%s, %d producers: %.0f transactions/s, p50 %.2f ms, p99 %.2f ms%n",
+          system,
+          producerCount,
+          (double) latenciesNanos.length / measuredSeconds,
+          latenciesNanos[latenciesNanos.length / 2] / 1e6,
+          latenciesNanos[(int) (latenciesNanos.length * 0.99)] / 1e6);
+    }
+  }
+
+  private ProducerResult runProducer(String bootstrap, String topic, int index, long startNanos) {
+    long endNanos = startNanos + TimeUnit.SECONDS.toNanos(measuredSeconds);
+    Map<String, Object> config =
+        Map.of("bootstrap.servers", bootstrap, "transactional.id", topic + "-" + index);
+    LongStream.Builder latenciesNanos = LongStream.builder();
+    long commitCount = 0;
+    try (var producer =
+        new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      for (long beginNanos = System.nanoTime();
+          beginNanos - endNanos < 0;
+          beginNanos = System.nanoTime()) {
+        byte[] value = ByteBuffer.allocate(VALUE_BYTES).putLong(commitCount++).array();
+        producer.beginTransaction();
+        for (int partition = index * partitionCount;
+            partition < (index + 1) * partitionCount;
+            partition++) {
+          var _ = producer.send(new ProducerRecord<>(topic, partition, null, value));
+        }
+        producer.commitTransaction();
+        if (beginNanos - startNanos >= 0) {
+          latenciesNanos.add(System.nanoTime() - beginNanos);
+        }
+      }
+    }
+    return new ProducerResult(commitCount, latenciesNanos.build().boxed().toList());
+  }
+
+  private void verifyRecords(String bootstrap, String topic, List<ProducerResult> results) {
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            bootstrap,
+            "isolation.level",
+            "read_committed",
+            "auto.offset.reset",
+            "earliest");
+    long[] nextValues = new long[results.size() * partitionCount];
+    long remainingCount =
+        partitionCount * results.stream().mapToLong(ProducerResult::commitCount).sum();
+    try (var consumer =
+        new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+      consumer.assign(
+          IntStream.range(0, nextValues.length)
+              .mapToObj(index -> new TopicPartition(topic, index))
+              .toList());
+      long deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+      while (remainingCount > 0) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw new IllegalStateException(
+              "remainingCount=" + remainingCount + " committed records are not readable");
+        }
+        for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofSeconds(1))) {
+          long value = ByteBuffer.wrap(record.value()).getLong();
+          long expectedValue = nextValues[record.partition()]++;
+          if (value != expectedValue) {
+            throw new IllegalStateException(
+                "partition=%d has value=%d, expected %d"
+                    .formatted(record.partition(), value, expectedValue));
+          }
+          remainingCount--;
+          deadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+        }
+      }
+    }
+  }
+}

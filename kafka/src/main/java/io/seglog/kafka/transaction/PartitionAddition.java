@@ -1,0 +1,186 @@
+package io.seglog.kafka.transaction;
+
+import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.cluster.KafkaErrors;
+import io.seglog.kafka.cluster.KnownRoutes;
+import io.seglog.kafka.cluster.TopicDirectory;
+import io.seglog.kafka.cluster.TopicSelector;
+import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.connection.KeyedArrayCost;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.ParticipantMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BeginTransactionRequest;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.TransactionParticipant;
+import io.seglog.runtime.loop.FanOut;
+import io.seglog.security.policy.Permission;
+import io.seglog.transactions.NumberCheck;
+import io.seglog.transactions.TransactionalProducer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
+
+/**
+ * One AddPartitionsToTxn request. It marks the transaction as begun in its register and, in
+ * parallel, opens it in each range. It succeeds once both are durable.
+ */
+public final class PartitionAddition {
+  private record Partition(String topicName, int index) {}
+
+  private final AdapterContext context;
+  private final KafkaCall<AddPartitionsToTxnRequest> call;
+  private final TransactionalProducer producer;
+  private final RangeCaller caller;
+  private final List<Partition> partitions;
+  private final Map<Partition, Errors> finalErrors = new HashMap<>();
+
+  private PartitionAddition(
+      AdapterContext context,
+      TopicDirectory directory,
+      KnownRoutes routes,
+      KafkaCall<AddPartitionsToTxnRequest> call) {
+    this.context = context;
+    this.call = call;
+    AddPartitionsToTxnRequestData request = call.getRequest().data();
+    producer =
+        new TransactionalProducer(
+            request.v3AndBelowTransactionalId(),
+            request.v3AndBelowProducerId(),
+            request.v3AndBelowProducerEpoch());
+    caller =
+        new RangeCaller(
+            context, directory.restrictAccess(call.getConnection(), Permission.WRITE), routes);
+    partitions =
+        request.v3AndBelowTopics().stream()
+            .flatMap(topic ->
+                topic.partitions().stream().map(index -> new Partition(topic.name(), index)))
+            .distinct()
+            .toList();
+  }
+
+  /** Only Kafka's brokers send versions above 3. */
+  public static void registerApi(
+      ApiRegistry registry, AdapterContext context, TopicDirectory directory, KnownRoutes routes) {
+    registry.registerApi(
+        ApiKeys.ADD_PARTITIONS_TO_TXN,
+        3,
+        AddPartitionsToTxnRequest.class,
+        call -> new PartitionAddition(context, directory, routes, call).addPartitions());
+  }
+
+  private void addPartitions() {
+    new NumberedRequest(context, call, producer, this::runAttempt, this::sendResponse)
+        .sendRequest();
+  }
+
+  private void runAttempt(long number, Consumer<Result<NumberCheck>> callback) {
+    finalErrors.clear();
+    // Without a number, no register has confirmed that the producer id is the client's.
+    List<Partition> openedPartitions = number == NumberCheck.NO_NUMBER ? List.of() : partitions;
+    List<Consumer<Consumer<Result<NumberCheck>>>> steps =
+        List.of(
+            done ->
+                context.callControlLoop(
+                    controlDone ->
+                        context
+                            .broker()
+                            .transactions()
+                            .beginTransaction(producer, number, /* group= */ null, controlDone),
+                    done),
+            done ->
+                FanOut.<Partition, Empty>collectResults(
+                    openedPartitions,
+                    (partition, rangeDone) -> beginInRange(partition, number, rangeDone),
+                    result -> done.accept(result.map(_ -> new NumberCheck(true, number)))));
+    FanOut.<Consumer<Consumer<Result<NumberCheck>>>, Result<NumberCheck>>collectValues(
+        steps,
+        Consumer::accept,
+        results -> {
+          Result<NumberCheck> registration = results.getFirst();
+          if (registration.isSuccess() && registration.getValue().isApplied()) {
+            callback.accept(results.getLast());
+          } else {
+            finalErrors.clear();
+            callback.accept(registration);
+          }
+        });
+  }
+
+  /** Fails only retryably. A final error goes to {@link #finalErrors}. */
+  private void beginInRange(Partition partition, long number, Consumer<Result<Empty>> callback) {
+    var topic = TopicSelector.of(partition.topicName(), Uuid.ZERO_UUID);
+    caller.callLeader(
+        topic,
+        partition.index(),
+        ParticipantMethods.BEGIN_TRANSACTION,
+        range ->
+            BeginTransactionRequest.newBuilder()
+                .setParticipant(
+                    TransactionParticipant.newBuilder()
+                        .setRange(range)
+                        .setTransaction(producer.createKey(number)))
+                .setProducerEpoch(producer.epoch())
+                .build(),
+        result -> {
+          if (result.isSuccess()) {
+            callback.accept(result);
+          } else if (Failures.isRetryable(result.getFailure())
+              || result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+            // After a newer number, the retry learns from the register that it is fenced.
+            callback.accept(
+                Result.ofFailure(ErrorCode.COORDINATOR_LOADING, result.getFailure().getMessage()));
+          } else {
+            finalErrors.put(partition, KafkaErrors.toPartitionError(result.getFailure(), topic));
+            callback.accept(Result.DONE);
+          }
+        });
+  }
+
+  private void sendResponse(Result<Long> result) {
+    Errors commonError;
+    if (!finalErrors.isEmpty()) {
+      commonError = Errors.OPERATION_NOT_ATTEMPTED;
+    } else {
+      commonError =
+          result.isSuccess()
+              ? Errors.NONE
+              : TransactionHandler.selectError(call, result.getFailure());
+    }
+    Map<String, List<Partition>> partitionsByTopic =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Partition::topicName, LinkedHashMap::new, Collectors.toList()));
+    var topics =
+        new AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResultCollection(
+            partitionsByTopic.size() + KeyedArrayCost.PRESIZE_MARGIN);
+    partitionsByTopic.forEach((name, topicPartitions) -> {
+      var results =
+          new AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResultCollection(
+              topicPartitions.size() + KeyedArrayCost.PRESIZE_MARGIN);
+      for (Partition partition : topicPartitions) {
+        results.add(
+            new AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult()
+                .setPartitionIndex(partition.index())
+                .setPartitionErrorCode(finalErrors.getOrDefault(partition, commonError).code()));
+      }
+      topics.add(
+          new AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult()
+              .setName(name)
+              .setResultsByPartition(results));
+    });
+    call.sendResponse(new AddPartitionsToTxnResponseData().setResultsByTopicV3AndBelow(topics));
+  }
+}

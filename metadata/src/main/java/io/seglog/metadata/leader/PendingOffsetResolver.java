@@ -1,0 +1,148 @@
+package io.seglog.metadata.leader;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.seglog.metadata.operation.OperationClass;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.EndPendingOffsets;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.shard.Command;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.loop.FanOut;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Learns the outcomes of a shard's pending offsets, as a range's leader does for its batches. */
+final class PendingOffsetResolver {
+  private static final int MAX_INTERVAL_TICK_COUNT = 10;
+  private static final int MAX_RUNNING_COUNT = 1024;
+
+  /** A fetch then answers with the offsets still pending, so that it needs no other shard. */
+  private static final long FETCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Participant(GroupTopic key, TransactionKey transaction) {}
+
+  private static final class Schedule {
+    final long firstSeenNanos;
+    int intervalTickCount = 1;
+    int remainingTickCount;
+    boolean isRunning;
+
+    Schedule(long firstSeenNanos) {
+      this.firstSeenNanos = firstSeenNanos;
+    }
+  }
+
+  private final ShardContext context;
+  private final ShardState state;
+  private final CommandProposer proposer;
+  private final Clock clock;
+  private Map<Participant, Schedule> schedules = Map.of();
+  private int runningCount;
+  private boolean isClosed;
+
+  PendingOffsetResolver(ShardContext context, ShardState state, CommandProposer proposer) {
+    this.context = context;
+    this.state = state;
+    this.proposer = proposer;
+    clock = context.rpc().getEnvironment().clock();
+  }
+
+  void runTick() {
+    var nextSchedules = new HashMap<Participant, Schedule>();
+    for (GroupTopic key : state.listPendingEntries()) {
+      for (TransactionKey transaction : state.listPendingTransactions(key)) {
+        var participant = new Participant(key, transaction);
+        Schedule schedule =
+            requireNonNullElse(schedules.get(participant), new Schedule(clock.getNanoTime()));
+        nextSchedules.put(participant, schedule);
+        if (!schedule.isRunning
+            && --schedule.remainingTickCount <= 0
+            && runningCount < MAX_RUNNING_COUNT) {
+          startCheck(participant, schedule);
+        }
+      }
+    }
+    schedules = nextSchedules;
+  }
+
+  /**
+   * Runs {@code onDone} once the entry reflects every outcome that was decided before this call.
+   */
+  void resolveEntry(GroupTopic key, Runnable onDone) {
+    List<TransactionKey> transactions = state.listPendingTransactions(key);
+    if (transactions.isEmpty()) {
+      onDone.run();
+      return;
+    }
+    var pendingAnswer = new ArrayDeque<>(List.of(onDone));
+    Runnable answer = () -> Optional.ofNullable(pendingAnswer.poll()).ifPresent(Runnable::run);
+    Cancellable timer = context.getEventLoop().schedule(FETCH_DELAY_NANOS, answer);
+    FanOut.<TransactionKey, Boolean>collectValues(
+        transactions,
+        (transaction, done) ->
+            resolveParticipant(
+                new Participant(key, transaction), /* ageMillis= */ 0, () -> done.accept(true)),
+        _ -> {
+          timer.cancel();
+          answer.run();
+        });
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  private void startCheck(Participant participant, Schedule schedule) {
+    schedule.isRunning = true;
+    schedule.remainingTickCount = schedule.intervalTickCount;
+    schedule.intervalTickCount = Math.min(2 * schedule.intervalTickCount, MAX_INTERVAL_TICK_COUNT);
+    runningCount++;
+    resolveParticipant(
+        participant,
+        TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - schedule.firstSeenNanos),
+        () -> {
+          schedule.isRunning = false;
+          runningCount--;
+        });
+  }
+
+  private void resolveParticipant(Participant participant, long ageMillis, Runnable onDone) {
+    context
+        .transactions()
+        .get()
+        .resolveOutcome(
+            participant.transaction(),
+            ageMillis,
+            result -> context.guard().execute(() -> applyOutcome(participant, result, onDone)));
+  }
+
+  private void applyOutcome(
+      Participant participant, Result<TransactionOutcome> result, Runnable onDone) {
+    TransactionOutcome outcome =
+        result.isSuccess() ? result.getValue() : TransactionOutcome.TRANSACTION_OPEN;
+    boolean commits = outcome == TransactionOutcome.TRANSACTION_COMMITTED;
+    if (isClosed || (!commits && outcome != TransactionOutcome.TRANSACTION_ABORTED)) {
+      onDone.run();
+      return;
+    }
+    proposer.proposeCommand(
+        OperationClass.OFFSET_CHANGE,
+        Command.newBuilder()
+            .setEndPendingOffsets(
+                EndPendingOffsets.newBuilder()
+                    .setKey(participant.key())
+                    .setTransaction(participant.transaction())
+                    .setCommits(commits))
+            .build(),
+        _ -> onDone.run());
+  }
+}

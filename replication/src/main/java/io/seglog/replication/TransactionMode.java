@@ -1,0 +1,11 @@
+package io.seglog.replication;
+
+/** How a transactional batch finds its transaction. The caller has verified its producer id. */
+public enum TransactionMode {
+  /** A transactional batch is refused. */
+  NONE,
+  /** The batch needs an open transaction of its epoch. */
+  VERSION_1,
+  /** The batch opens the transaction that its epoch encodes (KIP-890). */
+  VERSION_2
+}
