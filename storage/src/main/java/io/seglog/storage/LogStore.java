@@ -24,6 +24,7 @@ import io.seglog.storage.log.TailCache;
 import io.seglog.storage.read.ReadScheduler;
 import io.seglog.storage.recovery.Checkpointer;
 import io.seglog.storage.recovery.StoreRecovery;
+import io.seglog.storage.space.BulkFiles;
 import io.seglog.storage.space.Cleaner;
 import io.seglog.storage.space.CleaningPolicy;
 import io.seglog.storage.space.DiskSpace;
@@ -54,6 +55,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   private final Inventory inventory;
   private final DiskWorker maintenanceWorker;
   private final LogIndexer indexer;
+  private final BulkFiles bulkFiles;
   private final Checkpointer checkpointer;
   private final DiskSpace space;
   private final UsageCounter usageCounter;
@@ -90,6 +92,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     indexer =
         new LogIndexer(
             context.limits(), inventory.files.indexes, cache, maintenanceWorker, log::failLog);
+    bulkFiles = new BulkFiles(context, inventory, cache, maintenanceWorker);
     checkpointer = new Checkpointer(context, recoveredStore, maintenanceWorker, log::failLog);
     space =
         new DiskSpace(
@@ -247,13 +250,20 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   }
 
   @Override
-  public Runnable prepareFileCompletion(DataFile file) {
-    space.recordCompletedFile();
-    Runnable checkpoint = checkpointer.prepareFileCompletion(file);
+  public Runnable prepareFileCompletion(DataFile file, int sizeBytes) {
+    space.recordCompletedUnit();
+    Runnable checkpoint = checkpointer.prepareFileCompletion(file, sizeBytes);
     return () -> {
       indexer.addFile(file);
+      bulkFiles.examineFile(file);
       checkpoint.run();
     };
+  }
+
+  @Override
+  public boolean prepareFileExtension() {
+    space.recordCompletedUnit();
+    return !space.isLow();
   }
 
   @Override

@@ -4,11 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.Disk.OpenOption;
-import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,26 +34,15 @@ class PackAbortTest {
 
   /** Fails once to open the file with {@code extension} of an incomplete pack. */
   private Disk failFirstPackOutput(Disk disk, String extension) {
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          Object result;
-          try {
-            result = method.invoke(disk, arguments);
-          } catch (InvocationTargetException e) {
-            throw e.getCause();
-          }
-          if (result instanceof DiskFile file
-              && failedOptions.isEmpty()
-              && arguments[0] instanceof String path
+    return StoreFixture.observeOpenedFiles(
+        disk,
+        (path, options) -> {
+          if (failedOptions.isEmpty()
               && path.endsWith(extension)
               && disk.exists(path.replace(extension, ".partial_pack"))) {
-            file.close();
-            failedOptions.addAll(List.of((OpenOption[]) arguments[1]));
+            failedOptions.addAll(options);
             throw new IOException("No space left on device");
           }
-          return result;
-        };
-    return (Disk)
-        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+        });
   }
 }

@@ -24,6 +24,9 @@ import io.seglog.storage.format.CatalogFiles;
 import io.seglog.storage.format.StoreDirectory;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -61,6 +64,35 @@ final class StoreFixture {
     simulator = new Simulator(seed);
     machine = simulator.addMachine("broker");
     disk = machine.getDisk();
+  }
+
+  /** Sees each file that a store has opened, and can make that call fail. */
+  interface OpenObserver {
+    void handleOpenedFile(String path, List<Disk.OpenOption> options) throws IOException;
+  }
+
+  static Disk observeOpenedFiles(Disk disk, OpenObserver observer) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object result;
+          try {
+            result = method.invoke(disk, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+          if (result instanceof DiskFile file) {
+            try {
+              observer.handleOpenedFile(
+                  (String) arguments[0], List.of((Disk.OpenOption[]) arguments[1]));
+            } catch (IOException e) {
+              file.close();
+              throw e;
+            }
+          }
+          return result;
+        };
+    return (Disk)
+        Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
   }
 
   static SegmentId createSegmentId(int rangeIndex) {

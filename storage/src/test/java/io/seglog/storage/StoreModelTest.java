@@ -2,6 +2,7 @@ package io.seglog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,6 +75,9 @@ final class StoreModelTest {
   private final List<Map<SegmentId, ModelSegment>> history = new ArrayList<>();
   private int durableHistoryIndex;
 
+  /** Whether two segments have large batches, and the files and the cache have room for them. */
+  private boolean hasBulkSegments;
+
   static LongStream generateSeeds() {
     return LongStream.range(0, Long.getLong("storage.seeds", 150));
   }
@@ -93,6 +98,17 @@ final class StoreModelTest {
           fixture.machine.cutPower();
           fixture.downgradeStore();
         });
+  }
+
+  static LongStream generateBulkSeeds() {
+    return LongStream.range(0, Long.getLong("storage.seeds", 150) / 5);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateBulkSeeds")
+  void recoversBulkFilesAndServesSharedReads(long seed) throws IOException {
+    hasBulkSegments = true;
+    runModel(seed, () -> {});
   }
 
   private void runModel(long seed, DiskWorker.Task afterOperations) throws IOException {
@@ -140,6 +156,14 @@ final class StoreModelTest {
             .settings
             .withValue(StorageSettings.CACHE_BYTES, 4096 << random.nextInt(7))
             .withValue(StorageSettings.FILE_BYTES, 16384 << random.nextInt(3));
+    if (hasBulkSegments) {
+      fixture.settings =
+          fixture
+              .settings
+              .withValue(StorageSettings.CACHE_BYTES, (1 << 20) << random.nextInt(5))
+              .withValue(StorageSettings.FILE_BYTES, (128 << 10) << random.nextInt(3))
+              .withValue(StorageSettings.RESERVED_BYTES, "8MiB");
+    }
     while (random.nextBoolean()) {
       var result = new AtomicReference<Result<SegmentStore>>();
       fixture.startOpening(result::set);
@@ -215,7 +239,10 @@ final class StoreModelTest {
   }
 
   private ModelSegment appendBatch(StoredSegment segment, ModelSegment expected) {
-    int valueBytes = random.nextInt(random.nextInt(100) == 0 ? 40_000 : 400);
+    int valueBytes =
+        hasBulkSegments && segment.getSegmentId().rangeId().index() < 2
+            ? random.nextInt(20_000, 40_000)
+            : random.nextInt(random.nextInt(100) == 0 ? 40_000 : 400);
     byte[] batch =
         fixture.createBatch(
             segment.getEndOffset(), 1 + random.nextInt(3), valueBytes, random.nextInt(1000));
@@ -259,14 +286,13 @@ final class StoreModelTest {
     }
     int firstIndex = random.nextInt(expected.batches.size());
     int limitIndex = 1 + random.nextInt(firstIndex, expected.batches.size());
-    int maxBytes = random.nextInt(20_000);
+    int maxBytes = random.nextInt(hasBulkSegments ? 500_000 : 20_000);
     byte[] available =
         StoreFixture.concatenateBatches(expected.batches.subList(firstIndex, limitIndex));
     int firstBytes = expected.batches.get(firstIndex).length;
-    segment.readBatches(
-        random.nextLong(expected.getOffset(firstIndex), expected.getOffset(firstIndex + 1)),
-        expected.getOffset(limitIndex),
-        maxBytes,
+    long offset =
+        random.nextLong(expected.getOffset(firstIndex), expected.getOffset(firstIndex + 1));
+    Consumer<Result<ByteBuf>> callback =
         result -> {
           if (result.isSuccess()) {
             byte[] actual = ByteBufUtil.getBytes(result.getValue());
@@ -278,7 +304,13 @@ final class StoreModelTest {
             assertThat(result.getFailure().getCode()).isEqualTo(ErrorCode.STORAGE_FAILED);
             assertThat(fixture.store.getHealth()).isEqualTo(SegmentStore.Health.FAILED);
           }
-        });
+        };
+    long limitOffset = expected.getOffset(limitIndex);
+    if (hasBulkSegments) {
+      segment.readSharedBatches(offset, limitOffset, maxBytes, Long.MAX_VALUE, callback);
+    } else {
+      segment.readBatches(offset, limitOffset, maxBytes, callback);
+    }
   }
 
   private void checkDamagedFile() {

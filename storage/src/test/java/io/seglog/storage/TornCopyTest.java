@@ -433,6 +433,7 @@ final class TornCopyTest {
               state.liveBytes(),
               state.uncountedDeletedBytes(),
               state.hasUnpunchedGarbage(),
+              state.bulk(),
               0));
     }
     catalogFiles.writeChanges(

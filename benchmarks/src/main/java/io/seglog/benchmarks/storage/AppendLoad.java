@@ -23,9 +23,8 @@ import picocli.CommandLine.Option;
 final class AppendLoad {
   private static final long STEP_NANOS = 250_000;
   private static final int MAX_BATCHES_PER_STEP = 1024;
+  private static final int MAX_BYTES_PER_STEP = 4 << 20;
   private static final int TEMPLATE_COUNT = 1024;
-  private static final int MEAN_VALUE_BYTES = 530;
-  private static final double VALUE_SIZE_SIGMA = 0.5;
 
   /** The shape of the load. */
   static final class Options {
@@ -37,6 +36,12 @@ final class AppendLoad {
 
     @Option(names = "--zipf", description = "Zipf exponent over topics; 0 is uniform.")
     double zipfExponent = 1;
+
+    @Option(names = "--value-bytes", description = "Mean size of a value.")
+    int meanValueBytes = 530;
+
+    @Option(names = "--value-sigma", description = "Sigma of the log-normal sizes; 0 for one size.")
+    double valueSizeSigma = 0.5;
 
     @Option(names = "--rate", description = "Batches/s per store; 0 saturates the store.")
     long batchesPerSecond = 250_000;
@@ -89,7 +94,7 @@ final class AppendLoad {
     this.environment = environment;
     this.store = store;
     this.options = options;
-    Arrays.setAll(templates, _ -> createBatch(environment));
+    Arrays.setAll(templates, _ -> createBatch());
     cumulativeWeights =
         IntStream.rangeClosed(1, options.topicCount)
             .mapToDouble(rank -> Math.pow(rank, -options.zipfExponent))
@@ -133,13 +138,13 @@ final class AppendLoad {
     while (!sealedSegments.isEmpty() && sealedSegments.element().expirySeconds <= elapsedSeconds) {
       store.deleteSegment(sealedSegments.remove().segment);
     }
+    int maxCount = Math.clamp(MAX_BYTES_PER_STEP / options.meanValueBytes, 1, MAX_BATCHES_PER_STEP);
     if (options.batchesPerSecond == 0) {
-      appendBurst(MAX_BATCHES_PER_STEP, getElapsedNanos());
+      appendBurst(maxCount, getElapsedNanos());
     } else {
       long dueCount = (long) (elapsedSeconds * options.batchesPerSecond) - batchCount;
       appendBurst(
-          (int) Math.min(dueCount, MAX_BATCHES_PER_STEP),
-          (long) (batchCount * 1e9 / options.batchesPerSecond));
+          (int) Math.min(dueCount, maxCount), (long) (batchCount * 1e9 / options.batchesPerSecond));
     }
     environment.eventLoop().schedule(STEP_NANOS, this::runStep);
   }
@@ -204,10 +209,10 @@ final class AppendLoad {
     return environment.clock().getNanoTime() - startNanos;
   }
 
-  private static BatchView createBatch(Environment environment) {
+  private BatchView createBatch() {
     double logFactor =
-        VALUE_SIZE_SIGMA * (environment.random().nextGaussian() - VALUE_SIZE_SIGMA / 2);
-    byte[] value = new byte[(int) (MEAN_VALUE_BYTES * Math.exp(logFactor))];
+        options.valueSizeSigma * (environment.random().nextGaussian() - options.valueSizeSigma / 2);
+    byte[] value = new byte[(int) (options.meanValueBytes * Math.exp(logFactor))];
     environment.random().nextBytes(value);
     var builder = new BatchBuilder(value.length);
     builder.appendRecord(0, null, value, List.of());

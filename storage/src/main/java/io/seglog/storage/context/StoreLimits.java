@@ -24,6 +24,14 @@ public record StoreLimits(
 
   private static final int HUGE_PAGE_BYTES = 2 << 20;
 
+  /**
+   * Returns how many regular log files a log file of {@code sizeBytes} counts as. One with large
+   * chunks grows to the size of a pack file, so that a store has no more files without sorting.
+   */
+  public int countUnits(long sizeBytes) {
+    return Math.clamp(sizeBytes / fileBytes, 1, sortedFileCount);
+  }
+
   /** Returns the size of a span, which bounds the scan of a timestamp search. */
   public int getMaxSpanBytes() {
     return Math.min(fileBytes, 8 << 20);

@@ -16,6 +16,7 @@ public final class StoreMetrics {
   public final LongAdder throttledReads;
   public final LongAdder checkpoints;
   public final LongAdder cleanerPasses;
+  public final LongAdder bulkFiles;
   public final LongAdder punchedBytes;
   public final LongAdder reclaimedFiles;
   public final LongAdder recycledFiles;
@@ -46,8 +47,9 @@ public final class StoreMetrics {
             "storage_throttled_reads", "Disk reads delayed because group commits were slow.");
     checkpoints = metrics.registerCounter("storage_checkpoints", "Catalogs written.");
     cleanerPasses = metrics.registerCounter("storage_cleaner_passes", "Pack files written.");
+    bulkFiles = metrics.registerCounter("storage_bulk_files", "Log files that need no sorting.");
     punchedBytes =
-        metrics.registerCounter("storage_punched_bytes", "Bytes freed by holes in pack files.");
+        metrics.registerCounter("storage_punched_bytes", "Bytes freed by holes in data files.");
     reclaimedFiles = metrics.registerCounter("storage_reclaimed_files", "Data files removed.");
     recycledFiles =
         metrics.registerCounter("storage_recycled_files", "Log files that reused a spare file.");

@@ -85,12 +85,18 @@ public record Catalog(Header header, List<SegmentState> segments, List<FileState
       int liveBytes,
       long uncountedDeletedBytes,
       boolean hasUnpunchedGarbage,
+      boolean bulk,
       int tailChecksum) {
     /** The size with the tail checksum. */
     static final int SIZE_BYTES = 45;
 
+    private static final int FLAGS_INDEX = 40;
+    private static final int UNPUNCHED_GARBAGE_FLAG = 1;
+    private static final int BULK_FLAG = 2;
+
     /** Consumes at most {@link #SIZE_BYTES} of {@code buffer}. */
     static FileState readFrom(ByteBuf buffer) {
+      int flags = buffer.getByte(buffer.readerIndex() + FLAGS_INDEX);
       return new FileState(
           buffer.readLong(),
           buffer.readLong(),
@@ -99,14 +105,16 @@ public record Catalog(Header header, List<SegmentState> segments, List<FileState
           buffer.readInt(),
           buffer.readInt(),
           buffer.readLong(),
-          buffer.readBoolean(),
+          (buffer.readByte() & UNPUNCHED_GARBAGE_FLAG) != 0,
+          (flags & BULK_FLAG) != 0,
           buffer.isReadable() ? buffer.readInt() : FileTail.NO_CHECKSUM);
     }
 
     void writeTo(ByteBuf buffer) {
       buffer.writeLong(number).writeLong(firstLogNumber).writeInt(sizeBytes).writeInt(holeBytes);
       buffer.writeInt(liveExtentCount).writeInt(liveBytes);
-      buffer.writeLong(uncountedDeletedBytes).writeBoolean(hasUnpunchedGarbage);
+      buffer.writeLong(uncountedDeletedBytes);
+      buffer.writeByte((hasUnpunchedGarbage ? UNPUNCHED_GARBAGE_FLAG : 0) | (bulk ? BULK_FLAG : 0));
       buffer.writeInt(tailChecksum);
     }
   }

@@ -26,7 +26,11 @@ import java.util.function.Consumer;
  * data files in its odd pages. Used by one thread at a time; calls block.
  */
 public final class CatalogFiles {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+
+  /** The version of the pages, and the first one of a root that has pages. */
+  private static final int PAGED_VERSION = 3;
+
   private static final int OLDEST_VERSION = 1;
   private static final int SEGMENT_PARITY = 0;
   private static final int FILE_PARITY = 1;
@@ -73,7 +77,7 @@ public final class CatalogFiles {
     table =
         new PagedTable(
             directory,
-            VERSION,
+            PAGED_VERSION,
             listing.getNumbers(StoreDirectory.FileType.CATALOG),
             this::encodeFirstEntry);
   }
@@ -108,7 +112,7 @@ public final class CatalogFiles {
     List<Long> pageReplayNumbers = new ArrayList<>();
     try {
       var catalog = new Catalog(Catalog.Header.readFrom(buffer), segments, files);
-      if (root.version() == VERSION) {
+      if (root.version() >= PAGED_VERSION) {
         table.loadEntries(
             buffer,
             (key, value) -> {
@@ -130,7 +134,7 @@ public final class CatalogFiles {
       }
       return new Contents(
           catalog,
-          root.version() == VERSION,
+          root.version() >= PAGED_VERSION,
           pageReplayNumbers.stream()
               .anyMatch(number -> number > catalog.header().replayFileNumber()));
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {

@@ -21,6 +21,12 @@ public record Frame(Header header, List<Chunk> chunks, int endPosition) {
   /** Payload limit of a chunk with several batches. A read verifies whole chunks. */
   public static final int MAX_CHUNK_BYTES = 64 << 10;
 
+  /**
+   * From this mean size on, chunks are read and freed efficiently wherever they are.
+   * journal/storage-data-path.md has the measurements.
+   */
+  public static final int LARGE_CHUNK_BYTES = 32 << 10;
+
   static final int MAGIC = 0x53474c44;
   static final int VERSION = 2;
   static final int HEADER_BYTES = 48;

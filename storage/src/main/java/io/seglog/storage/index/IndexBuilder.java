@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +96,7 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     this.allocator = allocator;
   }
 
-  /** Adds an intact chunk, which follows the earlier chunks of its segment. */
+  /** Adds an intact chunk. It extends the last extent of its segment if it continues that. */
   public void addChunk(Frame.Chunk chunk) {
     addChunk(chunk, -1);
   }
@@ -172,6 +173,26 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
             .putInt(entryIndex + Long.BYTES, block.getInt(index + PAYLOAD_SIZE_INDEX))
             .putInt(
                 entryIndex + Long.BYTES + Integer.BYTES, block.getInt(index + RECORD_COUNT_INDEX));
+      }
+    }
+  }
+
+  /** Adds the chunks of all extents but {@code omittedExtents} to {@code destination}. */
+  public synchronized void copyOtherExtents(List<Extent> omittedExtents, IndexBuilder destination) {
+    Set<Extent> omitted = Set.copyOf(omittedExtents);
+    for (Extent extent : listExtents(_ -> true)) {
+      if (!omitted.contains(extent)) {
+        for (ChunkTable table = readTable(extent); table.advanceCursor(); ) {
+          destination.addChunk(
+              new Frame.Chunk(
+                  extent.segmentNumber(),
+                  table.getPosition(),
+                  table.getPayloadBytes(),
+                  (int) (table.getEndOffset() - table.getBaseOffset()),
+                  /* intact= */ true,
+                  table.getBaseOffset(),
+                  extent.maxTimestamp()));
+        }
       }
     }
   }

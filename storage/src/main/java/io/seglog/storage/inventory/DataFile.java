@@ -19,6 +19,8 @@ public final class DataFile {
     }
   }
 
+  private static final int SMALL_CHUNKS_DIVISOR = 8;
+
   public final DataFileName name;
 
   /** The value that marks the file's frames. */
@@ -33,6 +35,12 @@ public final class DataFile {
 
   /** The chunks that this process has written to a log file. */
   public int chunkCount;
+
+  /** The bytes of those chunks that are below {@link Frame#LARGE_CHUNK_BYTES}. */
+  public int smallChunkBytes;
+
+  /** Whether this log file has large chunks, so that it is not sorted. */
+  public boolean bulk;
 
   /** The end of the durable frames, or the size of a file that recovery scanned. */
   public int sizeBytes;
@@ -67,7 +75,7 @@ public final class DataFile {
   /** The size of the punched holes. */
   public int holeBytes;
 
-  /** Whether a count has found garbage in this pack file since holes were last punched. */
+  /** Whether a count has found garbage in this final file since holes were last punched. */
   public boolean hasUnpunchedGarbage;
 
   /** Whether the next checkpoint must store the file's state. */
@@ -93,6 +101,7 @@ public final class DataFile {
     usage = new Usage(state.liveExtentCount(), state.liveBytes());
     uncountedDeletedBytes = state.uncountedDeletedBytes();
     hasUnpunchedGarbage = state.hasUnpunchedGarbage();
+    bulk = state.bulk();
     tailChecksum = state.tailChecksum();
   }
 
@@ -106,7 +115,18 @@ public final class DataFile {
         usage.sizeBytes,
         uncountedDeletedBytes,
         hasUnpunchedGarbage,
+        bulk,
         tailChecksum);
+  }
+
+  /** Returns whether the file needs no sorting, so that holes free its garbage. */
+  public boolean isFinal() {
+    return bulk || !name.isLog();
+  }
+
+  /** Returns whether a log file whose frames end at {@code endPosition} may become a bulk file. */
+  public boolean hasMostlyLargeChunks(int endPosition) {
+    return chunkCount > 0 && smallChunkBytes <= endPosition / SMALL_CHUNKS_DIVISOR;
   }
 
   public boolean isRemoved() {

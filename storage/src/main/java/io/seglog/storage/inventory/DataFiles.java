@@ -18,7 +18,7 @@ import java.util.List;
  * life, however often the cleaner moves it.
  */
 public final class DataFiles {
-  public final Deque<Long> spareNumbers = new ArrayDeque<>();
+  public final SpareFiles spareFiles = new SpareFiles();
 
   /**
    * The spare files that recovery found, which must be deleted: one that was recycled during a
@@ -76,6 +76,15 @@ public final class DataFiles {
         FileType.PACK,
         sources.getFirst().name.firstLogNumber(),
         sources.getLast().name.lastLogNumber());
+  }
+
+  /** Returns the state of frames that continue {@code logFile} under another tag. Thread-safe. */
+  public DataFile createSupplement(DataFile logFile) {
+    var supplement = new DataFile(logFile.name, ~logFile.tag);
+    supplement.indexBuilder = new IndexBuilder(allocator);
+    supplement.sizeBytes = logFile.sizeBytes;
+    supplement.tailChecksum = logFile.tailChecksum;
+    return supplement;
   }
 
   /** Substitutes {@code packFile} for the files that it covers. */

@@ -79,11 +79,25 @@ public final class IndexFiles {
     synchronized (file) {
       IndexBuilder builder = file.indexBuilder;
       if (builder != null) {
-        writePartialIndex(file, builder, file.sizeBytes, options);
-        publishIndex(file.name.number());
-        file.releaseIndexBuilder();
+        writeIndex(file, builder, file.sizeBytes, options);
       }
     }
+  }
+
+  /** As {@link #finishIndex}, but writes the index and the size of {@code supplement}. */
+  public void finishIndexWithSupplement(DataFile file, DataFile supplement) throws IOException {
+    synchronized (file) {
+      writeIndex(
+          file, supplement.getIndexBuilder(), supplement.sizeBytes, Disk.OpenOption.FAIL_IF_FULL);
+    }
+  }
+
+  private void writeIndex(
+      DataFile file, IndexBuilder builder, int dataBytes, Disk.OpenOption... options)
+      throws IOException {
+    writePartialIndex(file, builder, dataBytes, options);
+    publishIndex(file.name.number());
+    file.releaseIndexBuilder();
   }
 
   /** Queries the index of a file that may be incomplete. */
@@ -168,7 +182,8 @@ public final class IndexFiles {
         var builder = new IndexBuilder(allocator)) {
       Contents contents = readContents(file, buffer);
       List<Frame> frames = contents.frames;
-      if (file.name.isLog() && !frames.isEmpty() && !frames.getLast().isIntact()) {
+      // A bulk file has no torn frame, and its last one may have holes.
+      if (!file.isFinal() && !frames.isEmpty() && !frames.getLast().isIntact()) {
         // An earlier recovery may have discarded it. If not, its absence is detected as damage.
         frames = frames.subList(0, frames.size() - 1);
       }

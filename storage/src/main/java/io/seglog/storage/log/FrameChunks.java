@@ -20,7 +20,11 @@ public final class FrameChunks {
   private static final int MAX_TIMESTAMP = 3;
   private static final int FIRST_ADDRESS = 4;
   private static final int PAYLOAD_BYTES = 5;
-  private static final int CHUNK_FIELD_COUNT = 6;
+
+  /** 1 if the frame has an earlier chunk of the segment, and otherwise 0. */
+  private static final int IS_CONTINUATION = 6;
+
+  private static final int CHUNK_FIELD_COUNT = 7;
 
   private static final int MIN_RATE_CLASS = -8;
   private static final int RATE_CLASS_COUNT = 32;
@@ -69,6 +73,7 @@ public final class FrameChunks {
       if (!tryExtendChunk(chunkIndex * CHUNK_FIELD_COUNT, run)) {
         // An equal class keeps the segment's chunks in offset order.
         chunkIndex = addChunk(segmentNumber, rateClasses[chunkIndex], run);
+        chunkFields[chunkIndex * CHUNK_FIELD_COUNT + IS_CONTINUATION] = 1;
       }
     }
     int index = 2 * runCount++;
@@ -87,6 +92,18 @@ public final class FrameChunks {
 
   public int getPayloadBytes() {
     return payloadBytes;
+  }
+
+  /** Returns the bytes of the small chunks, except those that continue another one. */
+  int countSmallChunkBytes() {
+    int sizeBytes = 0;
+    for (int index = 0; index < chunkCount * CHUNK_FIELD_COUNT; index += CHUNK_FIELD_COUNT) {
+      if (getPayloadBytes(index) < Frame.LARGE_CHUNK_BYTES
+          && chunkFields[index + IS_CONTINUATION] == 0) {
+        sizeBytes += getPayloadBytes(index);
+      }
+    }
+    return sizeBytes;
   }
 
   long getFirstAddress() {
@@ -152,6 +169,7 @@ public final class FrameChunks {
     fields[index + MAX_TIMESTAMP] = Math.max(-1, run.maxTimestamp);
     fields[index + FIRST_ADDRESS] = run.address;
     fields[index + PAYLOAD_BYTES] = run.sizeBytes;
+    fields[index + IS_CONTINUATION] = 0;
     rateClasses[chunkCount] = rateClass;
     return chunkCount++;
   }

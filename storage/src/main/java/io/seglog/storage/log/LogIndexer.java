@@ -15,6 +15,7 @@ import java.util.function.Consumer;
  * pack file replaces it before that, and its index never reaches the disk.
  */
 public final class LogIndexer {
+  private final StoreLimits limits;
   private final IndexFiles indexes;
   private final TailCache cache;
   private final DiskWorker worker;
@@ -30,6 +31,7 @@ public final class LogIndexer {
       TailCache cache,
       DiskWorker worker,
       Consumer<IOException> errorHandler) {
+    this.limits = limits;
     this.indexes = indexes;
     this.cache = cache;
     this.worker = worker;
@@ -49,8 +51,9 @@ public final class LogIndexer {
   }
 
   public void writeDueIndexes() {
-    unindexedFiles.removeIf(DataFile::isRemoved);
-    while (unindexedFiles.size() > maxUnindexedCount
+    unindexedFiles.removeIf(file -> file.isRemoved() || file.bulk);
+    while (unindexedFiles.stream().mapToInt(file -> limits.countUnits(file.sizeBytes)).sum()
+            > maxUnindexedCount
         || (!unindexedFiles.isEmpty()
             && !cache.isCached(unindexedFiles.element().firstCacheAddress))) {
       writeIndex(unindexedFiles.remove());

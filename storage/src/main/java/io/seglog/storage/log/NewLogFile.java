@@ -6,6 +6,7 @@ import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.DataFiles;
+import io.seglog.storage.inventory.SpareFiles.SpareFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,15 +17,19 @@ import org.jspecify.annotations.Nullable;
 final class NewLogFile {
   final DataFile file;
   private final StoreContext context;
-  private final @Nullable Long spareNumber;
+  private final @Nullable SpareFile spareFile;
   private boolean attempted;
   private boolean created;
 
-  NewLogFile(StoreContext context, DataFiles files) {
+  NewLogFile(StoreContext context, DataFiles files, boolean expectsLargeChunks) {
     this.context = context;
     file = files.addLogFile();
-    // The newest spare file keeps the set of rewritten blocks small.
-    spareNumber = files.spareNumbers.pollLast();
+    spareFile = files.spareFiles.takeNewestFile(expectsLargeChunks);
+  }
+
+  /** Returns the size that the file should reach, or stale frames would stay allocated. */
+  int getAllocatedUnitCount() {
+    return spareFile == null ? 0 : spareFile.unitCount();
   }
 
   /** Creates the file or renames a spare file, unless that was done. Blocks. */
@@ -39,10 +44,10 @@ final class NewLogFile {
       throw new IOException("an earlier attempt to create " + path + " failed");
     }
     attempted = true;
-    if (spareNumber == null) {
+    if (spareFile == null) {
       directory.openDataFile(file.name, Disk.OpenOption.CREATE).close();
     } else {
-      directory.disk().renameFile(directory.getFilePath(spareNumber, FileType.SPARE), path);
+      directory.disk().renameFile(directory.getFilePath(spareFile.number(), FileType.SPARE), path);
       context.metrics().recycledFiles.increment();
     }
     directory.syncEntries();

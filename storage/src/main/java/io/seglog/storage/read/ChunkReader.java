@@ -23,6 +23,11 @@ public final class ChunkReader {
   /** Reading a gap of this size costs an SSD about as much as one more request. */
   static final int REQUEST_COST_BYTES = 32 << 10;
 
+  /**
+   * From this mean size on, one request at a time is fast, and half as costly as the page cache.
+   */
+  private static final int MIN_DIRECT_REQUEST_BYTES = 64 << 10;
+
   private static final int FIELD_COUNT = 3;
 
   /** What a read can expect from the page cache for a file. */
@@ -144,14 +149,15 @@ public final class ChunkReader {
     }
   }
 
-  /** Returns whether a gap, and not only the size limit, divides the chunks into requests. */
+  /** Returns whether gaps, and not only the size limit, divide the chunks into small requests. */
   private boolean isScattered() {
+    int gapCount = 0;
+    long payloadBytes = getPayloadBytes(0);
     for (int chunk = 1; chunk < chunkCount; chunk++) {
-      if (getPosition(chunk) - getEndPosition(chunk - 1) > REQUEST_COST_BYTES) {
-        return true;
-      }
+      gapCount += getPosition(chunk) - getEndPosition(chunk - 1) > REQUEST_COST_BYTES ? 1 : 0;
+      payloadBytes += getPayloadBytes(chunk);
     }
-    return false;
+    return gapCount > 0 && payloadBytes / (gapCount + 1) < MIN_DIRECT_REQUEST_BYTES;
   }
 
   /** Starts as many requests as may precede a group commit, and returns the chunk after them. */

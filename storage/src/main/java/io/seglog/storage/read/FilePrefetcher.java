@@ -54,7 +54,7 @@ final class FilePrefetcher {
 
     renewPeriod(file);
     file.requestCount += requestCount;
-    if (file.name.isLog()
+    if (!file.isFinal()
         && file.requestCount > file.sizeBytes / 2 / ChunkReader.REQUEST_COST_BYTES) {
       long number = file.name.number();
       files.findFiles(number, number + READ_AHEAD_FILE_COUNT).forEach(this::enqueueFile);
@@ -93,7 +93,7 @@ final class FilePrefetcher {
 
   private void enqueueFile(DataFile file) {
     renewPeriod(file);
-    if (file.prefetchStarted || !file.name.isLog() || file.indexBuilder != null) {
+    if (file.prefetchStarted || file.isFinal() || file.indexBuilder != null) {
       return;
     }
     file.prefetchStarted = true;

@@ -41,6 +41,7 @@ public final class Checkpointer {
   /** The number of the first replica that no requested checkpoint covers. */
   private long firstNewSegmentNumber;
 
+  private int replayUnitCount;
   private boolean isCheckpointForced;
 
   /** Set while a task runs, and permanently once one has failed. Confined to the worker. */
@@ -87,9 +88,10 @@ public final class Checkpointer {
   }
 
   /** Captures the state at the end of {@code file}. The result stores it, once that is durable. */
-  public Runnable prepareFileCompletion(DataFile file) {
+  public Runnable prepareFileCompletion(DataFile file, int sizeBytes) {
     file.completionTick = inventory.files.tickCount;
     replayFiles.add(file);
+    replayUnitCount += context.limits().countUnits(sizeBytes);
     PageSet rebuiltPages = damagedPages;
     if (!rebuiltPages.equals(PageSet.EMPTY)) {
       inventory.markPagesChanged(rebuiltPages);
@@ -103,15 +105,16 @@ public final class Checkpointer {
     CatalogFiles.Changes checkpoint = inventory.takeCheckpoint(firstReplayNumber);
     List<DataFile> coveredFiles = List.copyOf(replayFiles);
     replayFiles.clear();
+    replayUnitCount = 0;
     return () -> writeCatalog(checkpoint, rebuiltPages, coveredFiles);
   }
 
   private boolean isCheckpointDue() {
-    long replayBytes = (long) replayFiles.size() * context.limits().fileBytes();
+    long replayBytes = (long) replayUnitCount * context.limits().fileBytes();
     // The cleaner sorts only checkpointed files.
     int minFileCount = Math.min(TARGET_REPLAY_FILE_COUNT, context.limits().sortedFileCount());
-    return replayFiles.size() >= MAX_REPLAY_FILE_COUNT
-        || (replayFiles.size() >= minFileCount
+    return replayUnitCount >= MAX_REPLAY_FILE_COUNT
+        || (replayUnitCount >= minFileCount
             && replayBytes >= (long) inventory.getChangedReplicaCount() * LOG_BYTES_PER_REPLICA);
   }
 

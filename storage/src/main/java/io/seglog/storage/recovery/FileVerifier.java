@@ -83,9 +83,9 @@ final class FileVerifier {
     return inventory.files.indexes.queryIndexFile(
         file,
         index -> {
-          // In a pack file, the chunks of deleted replicas may be holes.
+          // In a final file, the chunks of deleted replicas may be holes.
           List<Extent> extents =
-              file.name.isLog() ? index.listExtents(_ -> true) : inventory.listLiveExtents(index);
+              file.isFinal() ? inventory.listLiveExtents(index) : index.listExtents(_ -> true);
           return findDamagedSegments(file, index, extents, findLastPosition(index, extents))
               .isEmpty();
         });

@@ -118,15 +118,16 @@ public final class StoreRecovery {
     List<DataFile> files = inventory.files.getFiles();
     List<Long> indexNumbers = listing.getNumbers(FileType.INDEX);
     for (DataFile file : files) {
+      Catalog.FileState state = unusedStates.remove(file.name.number());
+      if (state != null) {
+        file.restoreState(state);
+      }
       if (file.name.isLog()
           && !needsReplay(file)
           && Collections.binarySearch(indexNumbers, file.name.number()) < 0) {
         inventory.files.indexes.buildIndex(file);
       }
-      Catalog.FileState state = unusedStates.remove(file.name.number());
-      if (state != null) {
-        file.restoreState(state);
-      } else if (!needsReplay(file)) {
+      if (state == null && !needsReplay(file)) {
         loadIndex(file, !contents.hasLocations());
       }
     }
@@ -285,6 +286,8 @@ public final class StoreRecovery {
     DataFile file = files.getFirst();
     IndexFiles.Contents contents = inventory.files.indexes.readContents(file, buffer);
     file.sizeBytes = contents.sizeBytes();
+    // A page that is newer than the root can describe the complete file, of which this is a part.
+    file.bulk = false;
     file.indexBuilder = new IndexBuilder(context.environment().allocator());
     int position = 0;
     for (Frame frame : contents.frames()) {

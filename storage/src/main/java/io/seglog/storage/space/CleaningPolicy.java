@@ -5,6 +5,7 @@ import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.DataFiles;
 import io.seglog.storage.inventory.FileCursor;
 import io.seglog.storage.log.TailCache;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
@@ -17,8 +18,8 @@ import java.util.function.ToDoubleFunction;
  *       they hold large chunks of few segments;
  *   <li>files with garbage that holes cannot free, if it takes too much of the free space, or if a
  *       quarter of the store is garbage;
- *   <li>with the bandwidth that appends and reads leave, log files that are no longer cached, and
- *       pack files that are small or consist mostly of holes.
+ *   <li>with the bandwidth that appends and reads leave, unsorted log files that are no longer
+ *       cached, and final files that are small or consist mostly of holes.
  * </ol>
  */
 public final class CleaningPolicy {
@@ -27,7 +28,7 @@ public final class CleaningPolicy {
   private static final int MAX_FILES_PER_PASS = 32;
 
   /** Optional work waits this long, so that short-lived data expires uncopied. */
-  private static final int MIN_AGE_TICKS = 15 * StoreLimits.TICKS_PER_SECOND;
+  static final int MIN_AGE_TICKS = 15 * StoreLimits.TICKS_PER_SECOND;
 
   private static final double URGENT_GARBAGE_RATIO = 0.125;
 
@@ -40,10 +41,11 @@ public final class CleaningPolicy {
   private static final long MIN_SORTED_BYTES_PER_TICK = (32 << 20) / StoreLimits.TICKS_PER_SECOND;
   private static final int SMALL_PACKS_PER_FILE = 8;
 
-  // From these mean sizes on, a segment is read efficiently from a log file. journal/loop-cost.md
+  // From these mean sizes on, sorting is not urgent, and waits for spare bandwidth.
+  // journal/loop-cost.md
   // has the measurements.
-  private static final int LARGE_CHUNK_BYTES = 8 << 10;
-  private static final int LARGE_EXTENT_BYTES = 1 << 20;
+  private static final int DEFERRED_CHUNK_BYTES = 8 << 10;
+  private static final int DEFERRED_EXTENT_BYTES = 1 << 20;
 
   private final StoreLimits limits;
   private final DataFiles files;
@@ -142,7 +144,7 @@ public final class CleaningPolicy {
     return averageBytesPerTick == 0 || space.isGarbageUrgent()
         ? 0
         : StoreLimits.TICK_NANOS
-            * PackWriter.FRAME_BYTES
+            * ExtentWriter.FRAME_BYTES
             / Math.max(2 * averageBytesPerTick, MIN_SORTED_BYTES_PER_TICK);
   }
 
@@ -178,27 +180,31 @@ public final class CleaningPolicy {
     while (index > 0 && isCached(allFiles.get(index - 1))) {
       index--;
     }
-    int fileCount = getSortedFileCount();
-    if (endIndex - index < fileCount || limits.backgroundBytesPerTick() == 0) {
+    List<DataFile> sources = new ArrayList<>();
+    int unitCount = 0;
+    for (; index < endIndex && unitCount < getSortedFileCount(); index++) {
+      sources.add(allFiles.get(index));
+      unitCount += limits.countUnits(allFiles.get(index).sizeBytes);
+    }
+    if (unitCount < getSortedFileCount() || limits.backgroundBytesPerTick() == 0) {
       return List.of();
     }
-    List<DataFile> sources = allFiles.subList(index, index + fileCount);
-    return sources.stream().anyMatch(CleaningPolicy::isFragmented)
-        ? List.copyOf(sources)
-        : List.of();
+    if (unitCount > limits.sortedFileCount()) {
+      // The last file has grown, and the pack file would exceed its limit.
+      sources.removeLast();
+    }
+    return sources.stream().anyMatch(CleaningPolicy::isFragmented) ? sources : List.of();
   }
 
   private static boolean isFragmented(DataFile logFile) {
-    return logFile.sizeBytes < (long) logFile.chunkCount * LARGE_CHUNK_BYTES
-        || logFile.sizeBytes < (long) logFile.usage.extentCount() * LARGE_EXTENT_BYTES;
+    return logFile.sizeBytes < (long) logFile.chunkCount * DEFERRED_CHUNK_BYTES
+        || logFile.sizeBytes < (long) logFile.usage.extentCount() * DEFERRED_EXTENT_BYTES;
   }
 
   private boolean hasUrgentGarbage(DataFile file) {
     return !file.hasUnpunchedGarbage
         && file.getGarbageRatio()
-            >= (file.name.isLog() && space.isLow()
-                ? URGENT_LOG_GARBAGE_RATIO
-                : URGENT_GARBAGE_RATIO);
+            >= (!file.isFinal() && space.isLow() ? URGENT_LOG_GARBAGE_RATIO : URGENT_GARBAGE_RATIO);
   }
 
   private List<DataFile> selectBackgroundWork() {
@@ -207,7 +213,7 @@ public final class CleaningPolicy {
     if (sources.isEmpty()) {
       sources =
           selectFilesAroundMaxScore(
-              file -> isOld(file) && (file.name.isLog() ? !isCached(file) : isSparse(file)),
+              file -> isOld(file) && (file.isFinal() ? isSparse(file) : !isCached(file)),
               file -> (double) -file.name.number());
     }
     if (sources.isEmpty()) {

@@ -13,10 +13,11 @@ import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.DataFiles;
+import io.seglog.storage.inventory.SpareFiles;
+import io.seglog.storage.inventory.SpareFiles.SpareFile;
 import io.seglog.storage.log.DiskPacer;
 import io.seglog.storage.log.SharedLog;
 import java.io.IOException;
-import java.util.Deque;
 import java.util.List;
 
 /** Tracks free space, and recycles or deletes the data files that have no live extent. */
@@ -49,7 +50,7 @@ public final class DiskSpace {
   private boolean measuring;
   private long lastCompletionTick;
 
-  /** The lowest number of spare files in the current period. */
+  /** The lowest number of spare units in the current period. */
   private int unusedSpareCount;
 
   public DiskSpace(
@@ -72,7 +73,8 @@ public final class DiskSpace {
   }
 
   public long getFreeBytes() {
-    return reading.freeBytes + (long) files.spareNumbers.size() * context.limits().fileBytes();
+    return reading.freeBytes
+        + (long) files.spareFiles.getUnitCount() * context.limits().fileBytes();
   }
 
   public long getTotalBytes() {
@@ -114,7 +116,8 @@ public final class DiskSpace {
     }
   }
 
-  public void recordCompletedFile() {
+  /** Called after each {@code storage.file.bytes} of the log. */
+  public void recordCompletedUnit() {
     lastCompletionTick = files.tickCount;
 
     measureDisk();
@@ -148,12 +151,10 @@ public final class DiskSpace {
     context.metrics().reclaimedFiles.increment();
     if (!isLow()
         && file.name.isLog()
+        && file.holeBytes == 0
         && file.name.number() >= files.firstRecyclableNumber
         && file.sizeBytes >= context.limits().fileBytes()) {
-      worker.submitTask(
-          () -> convertToSpareFile(file),
-          () -> files.spareNumbers.add(file.name.number()),
-          log::failLog);
+      worker.submitQuery(() -> convertToSpareFile(file), files.spareFiles::addFile, log::failLog);
     } else {
       deleter.deleteFile(context.directory().getDataFilePath(file.name));
       deleteFile(file.name.number(), FileType.INDEX);
@@ -164,7 +165,7 @@ public final class DiskSpace {
    * A backup in progress may have the index already, and get frames of the next log file. The new
    * tail shows that to its recovery. A file without an index needs none, because recovery scans it.
    */
-  private void convertToSpareFile(DataFile dataFile) throws IOException {
+  private SpareFile convertToSpareFile(DataFile dataFile) throws IOException {
     StoreDirectory directory = context.directory();
     long number = dataFile.name.number();
     if (directory.disk().exists(directory.getFilePath(number, FileType.INDEX))) {
@@ -179,27 +180,33 @@ public final class DiskSpace {
       }
     }
     directory.changeFileType(number, FileType.LOG, FileType.SPARE);
+    // A file that ended early is larger than its frames.
+    try (DiskFile file = directory.openFile(number, FileType.SPARE)) {
+      return new SpareFile(number, context.limits().countUnits(file.getSizeBytes()));
+    }
   }
 
   private void deleteSurplusSpareFiles() {
     while (!files.recoveredSpareNumbers.isEmpty()) {
       deleteFile(files.recoveredSpareNumbers.remove(), FileType.SPARE);
     }
-    Deque<Long> spareNumbers = files.spareNumbers;
+    SpareFiles spareFiles = files.spareFiles;
     long maxSpareCount = isLow() ? 0 : 1 + reading.freeBytes / 4 / context.limits().fileBytes();
     if (files.tickCount - lastCompletionTick >= IDLE_TICKS) {
       maxSpareCount = Math.min(maxSpareCount, context.limits().sortedFileCount());
     }
-    unusedSpareCount = Math.min(unusedSpareCount, spareNumbers.size());
+    unusedSpareCount = Math.min(unusedSpareCount, spareFiles.getUnitCount());
     if (files.tickCount % SPARE_PERIOD_TICKS == 0) {
       maxSpareCount =
           Math.min(
               maxSpareCount,
-              (long) context.limits().sortedFileCount() + spareNumbers.size() - unusedSpareCount);
-      unusedSpareCount = spareNumbers.size();
+              (long) context.limits().sortedFileCount()
+                  + spareFiles.getUnitCount()
+                  - unusedSpareCount);
+      unusedSpareCount = spareFiles.getUnitCount();
     }
-    while (spareNumbers.size() > maxSpareCount) {
-      deleteFile(spareNumbers.remove(), FileType.SPARE);
+    while (spareFiles.getUnitCount() > maxSpareCount) {
+      deleteFile(spareFiles.takeOldestFile().number(), FileType.SPARE);
     }
   }
 

@@ -14,18 +14,26 @@ import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
- * Finds the blocks of a pack file that no existing replica needs. The header of each frame with a
+ * Finds the blocks of a final file that no existing replica needs. The header of each frame with a
  * live chunk is kept, because a damaged index is rebuilt from it.
  */
 final class HoleFinder {
   private record Chunk(int position, int endPosition, boolean live) {}
 
   private final List<Region> holes = new ArrayList<>();
+  private final boolean keepsHeaders;
 
-  private HoleFinder() {}
+  private HoleFinder(boolean keepsHeaders) {
+    this.keepsHeaders = keepsHeaders;
+  }
 
-  /** Returns disjoint regions in file order, including those that are holes already. Blocks. */
-  static List<Region> findHoles(FileIndex index, LongPredicate isSegmentLive) throws IOException {
+  /**
+   * Returns disjoint regions in file order, including those that are holes already. Blocks.
+   *
+   * @param keepsHeaders whether the index omits live chunks, which then must not pass for a header
+   */
+  static List<Region> findHoles(FileIndex index, LongPredicate isSegmentLive, boolean keepsHeaders)
+      throws IOException {
     List<Chunk> chunks = new ArrayList<>();
     for (Extent extent : index.listExtents(_ -> true)) {
       boolean live = isSegmentLive.test(extent.segmentNumber());
@@ -35,7 +43,7 @@ final class HoleFinder {
       }
     }
     chunks.sort(Comparator.comparingInt(Chunk::position));
-    var finder = new HoleFinder();
+    var finder = new HoleFinder(keepsHeaders);
     int firstIndex = 0;
     for (int endIndex = 1; endIndex <= chunks.size(); endIndex++) {
       if (endIndex == chunks.size()
@@ -60,7 +68,8 @@ final class HoleFinder {
     int framePosition =
         chunks.getFirst().position - (int) Frame.computeHeaderBytes(0, chunks.size());
     boolean isWholeFrame =
-        framePosition == Frame.alignToBlock(previousEndPosition)
+        !keepsHeaders
+            && framePosition == Frame.alignToBlock(previousEndPosition)
             && Frame.alignToBlock(endPosition) <= nextPosition;
     if (isWholeFrame && chunks.stream().noneMatch(Chunk::live)) {
       addHole(framePosition, Frame.alignToBlock(endPosition));

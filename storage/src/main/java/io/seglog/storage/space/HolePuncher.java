@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
 /**
- * Frees the space of deleted replicas inside pack files, without copying the live ones. It handles
+ * Frees the space of deleted replicas inside final files, without copying the live ones. It handles
  * one file at a time, in paced steps.
  */
 public final class HolePuncher {
@@ -83,6 +83,11 @@ public final class HolePuncher {
     if (space.isGarbageUrgent()) {
       return file.getGarbageRatio() >= URGENT_GARBAGE_RATIO;
     }
+    // A bulk file whose batches expire at once is recycled, unless it has holes.
+    if (file.bulk
+        && inventory.files.tickCount - file.completionTick < CleaningPolicy.MIN_AGE_TICKS) {
+      return false;
+    }
     return file.getGarbageRatio() >= BACKGROUND_GARBAGE_RATIO
         && (space.exceedsGarbageThreshold()
             || inventory.files.tickCount - file.lastDeleteTick >= MIN_TICKS_SINCE_DELETE);
@@ -109,7 +114,8 @@ public final class HolePuncher {
                   file,
                   index -> {
                     index.loadContents();
-                    return HoleFinder.findHoles(index, isSegmentLive);
+                    return HoleFinder.findHoles(
+                        index, isSegmentLive, /* keepsHeaders= */ file.bulk);
                   }),
           holes -> {
             holes.forEach(this::addHole);

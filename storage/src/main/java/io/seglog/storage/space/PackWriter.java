@@ -6,21 +6,14 @@ import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.format.StoreDirectory;
 import io.seglog.storage.format.StoreDirectory.FileType;
-import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.FileIndex;
 import io.seglog.storage.index.IndexBuilder;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.IndexFiles;
 import io.seglog.storage.inventory.Inventory;
-import io.seglog.storage.inventory.Replica;
-import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.log.BatchSource;
-import io.seglog.storage.log.FrameChunks;
-import io.seglog.storage.log.PendingFrame;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -32,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * and each is short so that the cleaner can pace them.
  */
 final class PackWriter {
-  /** A group commit can queue behind one write of this size in the device. */
-  static final int FRAME_BYTES = 512 << 10;
-
   final DataFile packFile;
   final List<DataFile> sources;
 
@@ -42,18 +32,9 @@ final class PackWriter {
   private final Inventory inventory;
   private final AlignedBuffer sortBuffer;
   private final AlignedBuffer transferBuffer;
-  private final Deque<SourceExtent> unwrittenExtents = new ArrayDeque<>();
-  private final BatchRun run = new BatchRun();
-  private final FrameChunks chunks = new FrameChunks();
   private @Nullable ExtentLoader loader;
-  private @Nullable SortSource batchSource;
+  private @Nullable ExtentWriter extentWriter;
   private @Nullable DiskFile output;
-
-  /** The bytes of the first unwritten extent that were already taken. */
-  private int takenBytes;
-
-  private long writtenEndOffset;
-  private long lastChunkNumber = FrameChunks.NO_CHUNK;
 
   PackWriter(
       StoreContext context,
@@ -88,13 +69,12 @@ final class PackWriter {
       }
     }
     SourceExtent.sortExtents(extents);
-    unwrittenExtents.addAll(extents);
-    if (cachedChunks != null) {
-      batchSource = cachedChunks;
-    } else {
+    SortSource source = cachedChunks;
+    if (source == null) {
       loader = new ExtentLoader(context, indexes, extents, sortBuffer, transferBuffer);
-      batchSource = loader;
+      source = loader;
     }
+    extentWriter = new ExtentWriter(source, extents, context.metrics());
   }
 
   /** Returns the segments that had unreadable chunks, which the pack file omits. */
@@ -159,14 +139,7 @@ final class PackWriter {
   }
 
   private List<SourceExtent> listLiveExtents(DataFile file, FileIndex index) throws IOException {
-    List<SourceExtent> extents = new ArrayList<>();
-    for (Extent extent : index.listExtents(_ -> true)) {
-      Replica replica = inventory.findReplica(extent.segmentNumber());
-      if (replica != null) {
-        extents.add(new SourceExtent(file, extent, replica.segmentId.rangeId().getTopicId()));
-      }
-    }
-    return extents;
+    return SourceExtent.selectLiveExtents(inventory, file, index.listExtents(_ -> true));
   }
 
   private boolean writeNextFrame() throws IOException {
@@ -182,13 +155,11 @@ final class PackWriter {
                   // Aborting the pass frees this file's space for the log.
                   OpenOption.FAIL_IF_FULL);
     }
-    if (!unwrittenExtents.isEmpty()) {
-      PendingFrame frame = collectFrame(Objects.requireNonNull(batchSource));
-      frame.writeFrame(output, packFile, packFile.sizeBytes, transferBuffer);
-      packFile.sizeBytes += frame.getSizeBytes();
-      context.metrics().writtenBytes.add(frame.getSizeBytes());
+    ExtentWriter writer = Objects.requireNonNull(extentWriter);
+    if (!writer.isComplete()) {
+      writer.writeNextFrame(output, packFile, transferBuffer);
     }
-    if (!unwrittenExtents.isEmpty()) {
+    if (!writer.isComplete()) {
       return false;
     }
     output.sync();
@@ -196,34 +167,5 @@ final class PackWriter {
     packFile.usage = DataFile.Usage.fromExtents(packFile.getIndexBuilder().listExtents(_ -> true));
     inventory.files.indexes.finishIndex(packFile, OpenOption.FAIL_IF_FULL);
     return true;
-  }
-
-  private PendingFrame collectFrame(SortSource source) {
-    var frame = new PendingFrame(0, chunks.resetAfter(chunks));
-    while (!unwrittenExtents.isEmpty() && chunks.getPayloadBytes() < FRAME_BYTES) {
-      SourceExtent entry = unwrittenExtents.element();
-      source.readNextRun(entry, run);
-      // Skips a damaged chunk, and the duplicates that pack files of format version 1 can hold.
-      if (run.baseOffset >= writtenEndOffset) {
-        lastChunkNumber = chunks.addRun(entry.extent.segmentNumber(), 0, lastChunkNumber, run);
-        writtenEndOffset = run.endOffset;
-      }
-      takenBytes += run.sizeBytes;
-      if (takenBytes == entry.extent.sizeBytes()) {
-        finishExtent();
-      }
-    }
-    frame.closeFrame(source);
-    return frame;
-  }
-
-  private void finishExtent() {
-    long segmentNumber = unwrittenExtents.remove().extent.segmentNumber();
-    takenBytes = 0;
-    SourceExtent next = unwrittenExtents.peek();
-    if (next != null && next.extent.segmentNumber() != segmentNumber) {
-      writtenEndOffset = 0;
-      lastChunkNumber = FrameChunks.NO_CHUNK;
-    }
   }
 }

@@ -3,6 +3,9 @@ package io.seglog.storage.space;
 import io.seglog.protocol.TopicId;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.inventory.DataFile;
+import io.seglog.storage.inventory.Inventory;
+import io.seglog.storage.inventory.Replica;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,11 +25,24 @@ final class SourceExtent {
   private final TopicId topicId;
   private int sizeClass;
 
-  SourceExtent(DataFile file, Extent extent, TopicId topicId) {
+  private SourceExtent(DataFile file, Extent extent, TopicId topicId) {
     this.file = file;
     this.extent = extent;
     this.topicId = topicId;
     nextOffset = extent.baseOffset();
+  }
+
+  /** Returns a modifiable list of those {@code extents} of {@code file} whose replicas exist. */
+  static List<SourceExtent> selectLiveExtents(
+      Inventory inventory, DataFile file, List<Extent> extents) {
+    List<SourceExtent> sources = new ArrayList<>();
+    for (Extent extent : extents) {
+      Replica replica = inventory.findReplica(extent.segmentNumber());
+      if (replica != null) {
+        sources.add(new SourceExtent(file, extent, replica.segmentId.rangeId().getTopicId()));
+      }
+    }
+    return sources;
   }
 
   /**

@@ -107,8 +107,7 @@ public final class UsageCounter {
                 inventory.files.indexes.queryIndex(file, inventory::listLiveExtents)),
         usage -> {
           file.uncountedDeletedBytes -= countedBytes;
-          file.hasUnpunchedGarbage |=
-              !file.name.isLog() && usage.sizeBytes() < file.usage.sizeBytes();
+          file.hasUnpunchedGarbage |= file.isFinal() && usage.sizeBytes() < file.usage.sizeBytes();
           file.usage = usage;
           inventory.files.markChanged(file);
           if (usage.extentCount() == 0) {

@@ -34,7 +34,9 @@ final class HoleFinderTest {
       }
       addChunk(index, FIRST_LIVE_NUMBER + 1, endPosition + trailingGapBytes);
 
-      List<Region> holes = HoleFinder.findHoles(index, number -> number >= FIRST_LIVE_NUMBER);
+      List<Region> holes =
+          HoleFinder.findHoles(
+              index, number -> number >= FIRST_LIVE_NUMBER, /* keepsHeaders= */ false);
 
       assertThat(holes).hasSize(1);
       Region hole = holes.getFirst();

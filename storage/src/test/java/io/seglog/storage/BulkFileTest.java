@@ -1,0 +1,196 @@
+package io.seglog.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.runtime.disk.Disk.OpenOption;
+import io.seglog.runtime.simulated.UnsyncedDataPolicy;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Log files of large chunks, which grow to four times {@link #FILE_BYTES} and are never sorted. */
+final class BulkFileTest {
+  private static final int FILE_BYTES = 1 << 20;
+  private static final int LARGE_VALUE_BYTES = 130_000;
+  private static final int SMALL_VALUE_BYTES = 300;
+  private static final int SMALL_INDEX = 2;
+
+  /** A round has two large batches, so this many fill a file. */
+  private static final int ROUNDS_PER_FILE = 16;
+
+  private StoreFixture fixture = openStore(1);
+
+  @ParameterizedTest(name = "hasSmallBatches={0}")
+  @ValueSource(booleans = {false, true})
+  void writesLargeBatchesOnceAlsoAfterRestart(boolean hasSmallBatches) {
+    appendRounds(8 * ROUNDS_PER_FILE, hasSmallBatches);
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+
+    assertThat((double) fixture.getMetric("written_bytes") / fixture.getMetric("appended_bytes"))
+        .isLessThan(1.05);
+    assertThat(fixture.getMetric("bulk_files")).isEqualTo(8);
+
+    fixture.restartAfterPowerLoss();
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+
+    // The catalog has no entry for the last complete file.
+    assertThat(fixture.getMetric("written_bytes")).isLessThan(5L * FILE_BYTES);
+    assertContents(8 * ROUNDS_PER_FILE, hasSmallBatches);
+  }
+
+  @Test
+  void readsSmallBatchesFromSupplementOrFromOriginalsIfIndexIsLost() throws IOException {
+    appendRounds(4 * ROUNDS_PER_FILE, true);
+    fixture.closeStore();
+    fixture.openStore();
+    long initialBytes = fixture.getMetric("read_bytes");
+
+    fixture.assertContents(SMALL_INDEX, 4 * ROUNDS_PER_FILE);
+
+    assertThat(fixture.getMetric("read_bytes") - initialBytes)
+        .isLessThan(2 * fixture.getSegment(SMALL_INDEX).getSizeBytes());
+    deleteIndexesAndRestart();
+    assertContents(4 * ROUNDS_PER_FILE, true);
+  }
+
+  @Test
+  void sortsFilesWithManySmallBatches() {
+    for (int round = 0; round < 4 * ROUNDS_PER_FILE; round++) {
+      for (int rangeIndex = 3; rangeIndex < 13; rangeIndex++) {
+        fixture.appendRecord(rangeIndex, 3000);
+      }
+      appendRounds(1, false);
+    }
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getMetric("bulk_files")).isZero();
+    assertThat(fixture.listFiles(".pack")).hasSizeGreaterThanOrEqualTo(3);
+    fixture.assertContents(5, 4 * ROUNDS_PER_FILE);
+  }
+
+  @ParameterizedTest(name = "deletedIndex={0}")
+  @ValueSource(ints = {0, 1})
+  void freesDeletedSegmentWithHolesAndRebuildsIndexesAroundThem(int deletedIndex)
+      throws IOException {
+    appendRounds(8 * ROUNDS_PER_FILE, true);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    long deletedBytes = fixture.getSegment(deletedIndex).getSizeBytes();
+
+    fixture.store.deleteSegment(fixture.getSegment(deletedIndex));
+    fixture.simulator.runFor(Duration.ofSeconds(10));
+
+    assertThat(fixture.getMetric("punched_bytes")).isGreaterThan(deletedBytes * 9 / 10);
+    assertThat(fixture.getMetric("cleaner_passes")).isZero();
+    for (int round = 0; round < 2 * ROUNDS_PER_FILE; round++) {
+      fixture.appendRecord(3, 2 * LARGE_VALUE_BYTES);
+      fixture.awaitDurability();
+    }
+    deleteIndexesAndRestart();
+    fixture.assertContents(1 - deletedIndex, 8 * ROUNDS_PER_FILE);
+    fixture.assertContents(SMALL_INDEX, 8 * ROUNDS_PER_FILE);
+  }
+
+  @Test
+  void recyclesBulkFilesOnlyForLargeChunksAndIgnoresTheirStaleSupplements() {
+    appendRounds(4 * ROUNDS_PER_FILE, true);
+    fixture.store.listSegments().forEach(fixture.store::deleteSegment);
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    assertThat(fixture.listFiles(".spare")).hasSize(4);
+
+    appendRounds(3 * ROUNDS_PER_FILE + 1, true);
+
+    assertThat(fixture.getMetric("recycled_files")).isEqualTo(3);
+    fixture.restartAfterPowerLoss();
+    assertContents(3 * ROUNDS_PER_FILE + 1, true);
+  }
+
+  @Test
+  void sortsFileWhoseSupplementFindsNoSpace() {
+    fixture.closeStore();
+    fixture.diskWrapper =
+        disk ->
+            StoreFixture.observeOpenedFiles(
+                disk,
+                (path, options) -> {
+                  if (path.endsWith(".log") && options.contains(OpenOption.FAIL_IF_FULL)) {
+                    throw new IOException("No space left on device");
+                  }
+                });
+    fixture.openStore();
+
+    appendRounds(4 * ROUNDS_PER_FILE, true);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getMetric("bulk_files")).isZero();
+    assertThat(fixture.store.getHealth()).isEqualTo(SegmentStore.Health.HEALTHY);
+    assertThat(fixture.listFiles(".pack")).hasSizeGreaterThanOrEqualTo(2);
+    assertContents(4 * ROUNDS_PER_FILE, true);
+  }
+
+  @ParameterizedTest
+  @EnumSource(UnsyncedDataPolicy.class)
+  void losesNothingAtAnyStepOfSupplementIndexCheckpointAndHoles(UnsyncedDataPolicy policy) {
+    for (int stepCount = 0; ; stepCount++) {
+      fixture = openStore(stepCount);
+      appendRounds(ROUNDS_PER_FILE, true);
+      fixture.disk.runAfterModifications(stepCount, () -> fixture.machine.cutPower(policy));
+      fixture.simulator.runFor(Duration.ofSeconds(20));
+      if (fixture.machine.isProcessRunning()) {
+        fixture.store.deleteSegment(fixture.getSegment(0));
+        fixture.simulator.runFor(Duration.ofSeconds(5));
+      }
+      if (fixture.machine.isProcessRunning()) {
+        assertThat(fixture.getMetric("bulk_files")).isOne();
+        assertThat(fixture.getMetric("punched_bytes")).isPositive();
+        return;
+      }
+
+      fixture.openStore();
+
+      for (StoredSegment segment : fixture.store.listSegments()) {
+        fixture.assertContents(segment.getSegmentId().rangeId().index(), ROUNDS_PER_FILE);
+      }
+      assertThat(fixture.store.getSegmentCount()).isGreaterThanOrEqualTo(2);
+    }
+  }
+
+  private static StoreFixture openStore(long seed) {
+    var fixture = new StoreFixture(seed);
+    fixture.settings =
+        fixture
+            .settings
+            .withValue(StorageSettings.CACHE_BYTES, 8 * FILE_BYTES)
+            .withValue(StorageSettings.FILE_BYTES, FILE_BYTES)
+            .withValue(StorageSettings.RESERVED_BYTES, 16 * FILE_BYTES);
+    return fixture.openStore();
+  }
+
+  /** Each round is one frame. */
+  private void appendRounds(int roundCount, boolean hasSmallBatches) {
+    for (int round = 0; round < roundCount; round++) {
+      if (hasSmallBatches) {
+        fixture.appendRecord(SMALL_INDEX, SMALL_VALUE_BYTES);
+      }
+      fixture.appendRounds(1, 2, LARGE_VALUE_BYTES);
+    }
+  }
+
+  private void assertContents(int roundCount, boolean hasSmallBatches) {
+    for (int rangeIndex : hasSmallBatches ? List.of(0, 1, SMALL_INDEX) : List.of(0, 1)) {
+      fixture.assertContents(rangeIndex, roundCount);
+    }
+  }
+
+  private void deleteIndexesAndRestart() throws IOException {
+    fixture.closeStore();
+    for (String path : fixture.listFiles(".index")) {
+      fixture.disk.deleteFile(path);
+    }
+    fixture.disk.syncDirectory("segments-0");
+    fixture.openStore();
+  }
+}
