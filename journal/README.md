@@ -12,6 +12,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Checkpoints of producer state](restart-checkpoints.md)
 - [Append options, and a pure sequence validator](append-options.md)
 - [Pacing links by frame count and round trip](link-pacing.md)
+- [Pacing that follows the load](load-pacing.md)
 - [Reads from the reader's data center](follower-reads.md)
 - [The failover stall, and the cost of rolls](failover.md)
 - [Surviving the second data center outage](datacenter-outages.md)
@@ -67,6 +68,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Renumbered batches of Kafka producers](kafka-producer-epochs.md)
 - [Kafka Metadata while a shard is down](kafka-shard-outages.md)
 - [Speed with Kafka's clients](kafka-speed.md)
+- [The Java producer's backoff after a move](kafka-resend-backoff.md)
 
 ## Consumer groups
 

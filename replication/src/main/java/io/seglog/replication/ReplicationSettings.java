@@ -18,9 +18,8 @@ public final class ReplicationSettings {
           "network.frame.interval",
           "500us",
           "0us",
-          "Time that each frame to a follower or a native consumer adds to the pause before a data"
-              + " loop's next such frames. A longer one saves packets and CPU, and adds latency"
-              + " under load. With 1 core the default is 2ms.");
+          "Unit of a data loop's pacing, which grows with the loop's load. A longer one saves"
+              + " packets and CPU, and adds latency under load. With 1 core the default is 2ms.");
 
   public static final Setting<Long> BUFFER_BYTES =
       Setting.ofBytes(

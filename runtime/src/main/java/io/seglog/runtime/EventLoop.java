@@ -47,6 +47,9 @@ public interface EventLoop extends Executor {
     return LoopLoad.IDLE;
   }
 
+  /** Returns the policy by which this loop batches its work. Use it on this loop. */
+  PacingPolicy getPacing();
+
   /** Returns a thread-safe callback that passes its argument to {@code callback} on this loop. */
   default <T> Consumer<T> bindCallback(Consumer<T> callback) {
     return value -> execute(() -> callback.accept(value));

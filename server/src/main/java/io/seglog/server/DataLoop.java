@@ -6,6 +6,7 @@ import io.seglog.protocol.Result;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.Replication;
+import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.compaction.CompactionResources;
 import io.seglog.replication.compaction.Compactor;
 import io.seglog.replication.maintenance.ReplicaMaintenance;
@@ -91,6 +92,11 @@ public record DataLoop(
     var reader =
         new RangeReadService(
             context, replication.getRangeLeaders(), replication.getActiveReplicas(), segmentReader);
+    context
+        .environment()
+        .eventLoop()
+        .getPacing()
+        .setFrameIntervalNanos(context.settings().getValue(ReplicationSettings.FRAME_INTERVAL));
     var nativeService = new NativeDataService(context, replication.getRangeLeaders(), reader);
     var maintenance =
         new ReplicaMaintenance(

@@ -2,6 +2,7 @@ package io.seglog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.runtime.EventLoop;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -25,14 +26,24 @@ final class CommitPacingTest {
   }
 
   @Test
-  void sharesOneCommitPerIntervalAmongConcurrentWriters() {
-    for (int step = 0; step < 1000; step++) {
+  void sharesOneCommitPerIntervalAmongConcurrentWritersOnBusyLoop() {
+    fixture.machine.getCpu().setCoreCount(1);
+    EventLoop eventLoop = fixture.environment.eventLoop();
+    for (int step = 0; step < 5000; step++) {
+      if (step == 4000) {
+        commitCount = 0;
+      }
+      eventLoop.getPacing().recordAppend(true);
+      // Keeps the loop over half busy, at which the interval is 1 ms.
+      for (int task = 0; task < 30; task++) {
+        eventLoop.execute(() -> {});
+      }
       fixture.appendRecord(step % 50, 10);
       fixture.appendRecord(50 + step % 50, 10);
       fixture.simulator.runFor(Duration.ofNanos(200_000));
     }
 
-    assertThat(commitCount).isBetween(90, 105);
+    assertThat(commitCount).isBetween(160, 205);
   }
 
   @Test

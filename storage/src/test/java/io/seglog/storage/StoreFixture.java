@@ -11,6 +11,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.record.BatchBuilder;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
@@ -54,6 +55,7 @@ final class StoreFixture {
           .withValue(StorageSettings.RESERVED_BYTES, RESERVED_BYTES)
           .withValue(StorageSettings.READ_THREADS, 2);
   SegmentStore store;
+  Environment environment;
 
   /** Lets a test observe the disk calls of the stores that open later. */
   UnaryOperator<Disk> diskWrapper = UnaryOperator.identity();
@@ -124,14 +126,9 @@ final class StoreFixture {
 
   void startOpening(Consumer<Result<SegmentStore>> callback) {
     SimulatedProcess process = machine.startProcess();
+    environment = process.createEnvironment("data");
     SegmentStores.openStore(
-        process,
-        process.createEnvironment("data"),
-        diskWrapper.apply(disk),
-        settings,
-        0,
-        1,
-        callback);
+        process, environment, diskWrapper.apply(disk), settings, 0, 1, callback);
   }
 
   StoreFixture openStore() {

@@ -4,23 +4,23 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
-import io.seglog.runtime.limits.Pacer;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Sends all ready ranges in one round, so that each endpoint gets one frame. The first ready range
- * starts the linger timer, which all ranges share. A {@link Pacer} extends it while frames await
- * their replies.
+ * starts the linger timer, which all ranges share. While frames await their replies, a round
+ * follows the last one after half of a round trip if that had one frame, and after up to a whole
+ * one if it had many. The round trip includes the brokers' pacing, so the producer follows their
+ * load.
  */
 final class SendScheduler {
-  private static final long NANOS_PER_FRAME = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final int AVERAGED_ROUND_TRIP_COUNT = 16;
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
   private final Clock clock;
-  private final Pacer pacer;
   private final long lingerNanos;
   private final DeliveryTracker tracker;
   private final Runnable recordSource;
@@ -28,6 +28,8 @@ final class SendScheduler {
   private final ArrayDeque<RangeWriter> readyRanges = new ArrayDeque<>();
   private Cancellable lingerTimer = Cancellable.NONE;
   private boolean roundScheduled;
+  private long averageRoundTripNanos;
+  private long nextRoundNanos;
   private int roundFrameCount;
   private int inFlightBatchCount;
 
@@ -39,7 +41,6 @@ final class SendScheduler {
       Runnable recordSource) {
     eventLoop = environment.eventLoop();
     clock = environment.clock();
-    pacer = new Pacer(clock, NANOS_PER_FRAME, MAX_INTERVAL_NANOS);
     this.tracker = tracker;
     this.recordSource = recordSource;
     lingerNanos = config.linger().toNanos();
@@ -51,13 +52,14 @@ final class SendScheduler {
     scheduleRound();
   }
 
-  /** Starts a round after the linger time, or after the pacer's delay if that is longer. */
+  /** Starts a round after the linger time, or at {@code nextRoundNanos} if that is later. */
   void scheduleRound() {
     if (tracker.isFlushing()) {
       scheduleImmediateRound();
     } else if (!roundScheduled) {
       roundScheduled = true;
-      long delayNanos = Math.max(lingerNanos, inFlightBatchCount > 0 ? pacer.getDelayNanos() : 0);
+      long delayNanos =
+          Math.max(lingerNanos, inFlightBatchCount > 0 ? nextRoundNanos - clock.getNanoTime() : 0);
       lingerTimer = eventLoop.executeAfter(delayNanos, this::runRound);
     }
   }
@@ -76,7 +78,9 @@ final class SendScheduler {
   void recordReply(PendingBatch batch) {
     inFlightBatchCount--;
     if (batch.startsFrame && batch.isAcknowledged()) {
-      pacer.recordRoundTrip(batch.sendNanos);
+      // The limit lets the average recover within a few rounds after a stall.
+      long roundTripNanos = Math.min(clock.getNanoTime() - batch.sendNanos, 4 * MAX_INTERVAL_NANOS);
+      averageRoundTripNanos += (roundTripNanos - averageRoundTripNanos) / AVERAGED_ROUND_TRIP_COUNT;
     }
   }
 
@@ -94,6 +98,9 @@ final class SendScheduler {
     for (int count = readyRanges.size(); count > 0; count--) {
       readyRanges.remove().sendBatches();
     }
-    pacer.recordRound(roundFrameCount);
+    if (roundFrameCount > 0) {
+      long intervalNanos = averageRoundTripNanos * roundFrameCount / (roundFrameCount + 1);
+      nextRoundNanos = clock.getNanoTime() + Math.min(intervalNanos, MAX_INTERVAL_NANOS);
+    }
   }
 }

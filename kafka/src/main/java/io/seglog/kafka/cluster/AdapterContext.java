@@ -13,10 +13,7 @@ import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
-import io.seglog.runtime.limits.PacedExecutor;
-import io.seglog.runtime.limits.Pacer;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -47,12 +44,6 @@ public record AdapterContext(
 
   public LongAdder registerCounter(String name, String help) {
     return getEnvironment().metrics().registerCounter(name, help);
-  }
-
-  /** See {@link Pacer}. */
-  public Executor createPacedExecutor(long nanosPerFrame, long maxIntervalNanos) {
-    return new PacedExecutor(
-        getEventLoop(), new Pacer(getEnvironment().clock(), nanosPerFrame, maxIntervalNanos));
   }
 
   public Membership getMembership() {

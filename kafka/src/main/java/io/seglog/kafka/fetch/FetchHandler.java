@@ -7,6 +7,8 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.runtime.config.HeapEstimates;
+import io.seglog.runtime.limits.PacedExecutor;
+import io.seglog.runtime.limits.Pacer;
 import io.seglog.runtime.memory.MemoryKind;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -20,12 +22,12 @@ import org.slf4j.LoggerFactory;
 public final class FetchHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
-  private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(2);
 
   // A client visits all its partitions for each response, so large sessions have slower rounds of
   // their own. journal/kafka-speed.md has the measurements.
   private static final int MIN_LARGE_SESSION_PARTITION_COUNT = 50;
-  private static final long NANOS_PER_LARGE_SESSION_RESPONSE = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long NANOS_PER_LARGE_SESSION_RESPONSE = TimeUnit.MILLISECONDS.toNanos(8);
 
   private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
@@ -45,10 +47,8 @@ public final class FetchHandler {
     this.directory = directory;
     redirects = new ReplicaRedirects(context);
     maxPartitionCount = context.getLoopMemoryBytes() / HeapEstimates.FETCHED_PARTITION_BYTES;
-    largeSessionExecutor =
-        context.createPacedExecutor(NANOS_PER_LARGE_SESSION_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
-    smallSessionExecutor =
-        context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
+    largeSessionExecutor = createPacedExecutor(NANOS_PER_LARGE_SESSION_RESPONSE);
+    smallSessionExecutor = createPacedExecutor(NANOS_PER_RESPONSE);
     refusedSessionCount =
         context.registerCounter(
             "kafka_refused_fetch_sessions",
@@ -100,6 +100,13 @@ public final class FetchHandler {
     return sessionPartitionCount < MIN_LARGE_SESSION_PARTITION_COUNT
         ? smallSessionExecutor
         : largeSessionExecutor;
+  }
+
+  private Executor createPacedExecutor(long nanosPerResponse) {
+    return new PacedExecutor(
+        context.getEventLoop(),
+        Pacer.createForReads(
+            context.getEnvironment(), nanosPerResponse, MAX_RESPONSE_INTERVAL_NANOS));
   }
 
   private FetchSession createSession(KafkaConnection connection) {

@@ -143,20 +143,16 @@ final class AppendGroup implements KafkaAppendListener {
         });
   }
 
-  /**
-   * A leader hint spares the Java producer its backoff, but makes it rebuild and reload the
-   * metadata of all its partitions. That is the lower cost only after a failure, which has raised
-   * the backoff.
-   */
   @Override
   public void onResendRequired(int tag, LeaderRange range) {
-    Route hintedRoute = range.isRecentlyRecovered() ? range.getRoute() : null;
-    addReport(() -> appends.get(tag).reportResendRequest(hintedRoute));
+    Route route = range.getRoute();
+    boolean recentlyRecovered = range.isRecentlyRecovered();
+    addReport(() -> appends.get(tag).reportResendRequest(route, recentlyRecovered));
   }
 
   /** As {@link #onResendRequired}, for a producer that gets no leader hint. */
   void requestResend(int tag) {
-    addReport(() -> appends.get(tag).reportResendRequest(null));
+    addReport(() -> appends.get(tag).reportResendRequest(null, /* recentlyRecovered= */ false));
   }
 
   boolean mayAwaitSegment(int tag) {

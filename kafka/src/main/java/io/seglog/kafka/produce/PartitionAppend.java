@@ -47,6 +47,7 @@ final class PartitionAppend {
   private @Nullable Route describedRoute;
   private @Nullable Route resendRoute;
   private TransactionMode transactionMode = TransactionMode.NONE;
+  private boolean resendAfterRecovery;
   private boolean reported;
   private boolean forwarded;
   private @Nullable Failure failure;
@@ -152,9 +153,13 @@ final class PartitionAppend {
     return failure != null && failure.equals(RESEND_REQUEST);
   }
 
-  /** Returns the route that a resend request should name as a leader hint, or null. */
+  /** Returns the route that a resend request may name as a leader hint, or null. */
   @Nullable Route getResendRoute() {
     return resendRoute;
+  }
+
+  boolean isResendAfterRecovery() {
+    return resendAfterRecovery;
   }
 
   boolean isShardUnavailable() {
@@ -283,9 +288,10 @@ final class PartitionAppend {
     }
   }
 
-  void reportResendRequest(@Nullable Route hintedRoute) {
+  void reportResendRequest(@Nullable Route hintedRoute, boolean recentlyRecovered) {
     if (!reported) {
       resendRoute = hintedRoute;
+      resendAfterRecovery = recentlyRecovered;
       reportFailure(RESEND_REQUEST);
     }
   }

@@ -6,6 +6,8 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.limits.PacedExecutor;
+import io.seglog.runtime.limits.Pacer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
@@ -14,9 +16,10 @@ import org.apache.kafka.common.requests.ProduceRequest;
 
 /** Serves Produce on one loop. */
 public final class ProduceHandler {
-  // A record can wait two intervals. journal/kafka-speed.md compares other values.
-  private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(1);
-  private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+  // The append scale is at most 0.5, and a record can wait two intervals. journal/kafka-speed.md
+  // compares other values.
+  private static final long NANOS_PER_RESPONSE = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long MAX_RESPONSE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(18);
   private static final int BYTES_PER_TRACKER = 256;
 
   private final AdapterContext context;
@@ -49,7 +52,11 @@ public final class ProduceHandler {
     this.failedSends = failedSends;
     this.directory = directory;
     verifier = new ProducerIdVerifier(context);
-    responseExecutor = context.createPacedExecutor(NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS);
+    responseExecutor =
+        new PacedExecutor(
+            context.getEventLoop(),
+            Pacer.createForAppends(
+                context.getEnvironment(), NANOS_PER_RESPONSE, MAX_RESPONSE_INTERVAL_NANOS));
     trackersByKey =
         new LruCache<>(
             context.getEnvironment(), context.getLoopMemoryBytes() / 4, _ -> BYTES_PER_TRACKER);

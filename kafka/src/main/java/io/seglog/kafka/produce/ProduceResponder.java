@@ -17,6 +17,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.limits.SenderMonitor;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -35,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class ProduceResponder {
   private static final int FIRST_LEADER_HINT_VERSION = 10;
 
-  /** Half of the Java producer's default {@code batch.size}. */
-  private static final int MAX_DELAYED_BATCH_BYTES = 8 << 10;
+  /** See {@link #canAffordLeaderHints}. journal/kafka-resend-backoff.md has the measurements. */
+  private static final int MAX_HINTED_PARTITION_COUNT = 10_000;
 
   private static final long IDLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -68,6 +69,8 @@ final class ProduceResponder {
   private final long connectionNumber;
   private final CoalescedTask pacedResponseTask;
   private final ShardOutageProbe outageProbe;
+  private final SenderMonitor senderMonitor;
+  private long trackerCount;
   private boolean progressCheckScheduled;
   private boolean combinesPartitions;
   private boolean closesAfterResponses;
@@ -120,6 +123,7 @@ final class ProduceResponder {
     caughtUpNanos = context.getNanoTime();
     lastPauseNanos = caughtUpNanos - CATCH_UP_NANOS;
     outageProbe = new ShardOutageProbe(directory.getShardMonitor());
+    senderMonitor = new SenderMonitor(context.getEnvironment());
     pacedResponseTask = new CoalescedTask(responseExecutor, this::sendCompleteResponses);
     resendRequestCount =
         context.registerCounter(
@@ -148,6 +152,13 @@ final class ProduceResponder {
     needsCloseDelay |= produce.expectsResponse() && produce.getProfile().mayDiscardLastResponse();
     scheduleProgressCheck();
     return produce;
+  }
+
+  /** Reports the newest request to the loop's pacing, once {@code produce} has its batches. */
+  void recordRequest(PendingProduce produce) {
+    // A transaction waits for all its batches, so their overlap does not show an open loop.
+    senderMonitor.recordRequest(
+        pipelining && produce.getTransactionalProducer() == null, produce.getMaxBatchBytes());
   }
 
   /** Returns a time before the newest request was sent, apart from the network's delay. */
@@ -239,8 +250,19 @@ final class ProduceResponder {
     if (tracker == null) {
       tracker = new SequenceTracker(connection.getProfile());
       trackersByKey.putValue(key, tracker);
+      trackerCount++;
     }
     return tracker;
+  }
+
+  /**
+   * A leader hint spares the Java producer its backoff of 100 ms, but makes it rebuild and reload
+   * the metadata of all its partitions. Returns whether those are few, even if it writes to as many
+   * on each broker as on this connection.
+   */
+  private boolean canAffordLeaderHints() {
+    return trackerCount * context.getMembership().listMembers().size()
+        <= MAX_HINTED_PARTITION_COUNT;
   }
 
   /** A client has five requests in flight at most, so paced responses pace its requests too. */
@@ -267,7 +289,7 @@ final class ProduceResponder {
     return combinesPartitions
         && pipelining
         && produce.getTransactionalProducer() == null
-        && produce.getMaxBatchBytes() < MAX_DELAYED_BATCH_BYTES
+        && produce.getMaxBatchBytes() < SenderMonitor.FULL_BATCH_BYTES
         && produce.getCall().getRequest().acks() != 0;
   }
 
@@ -417,6 +439,8 @@ final class ProduceResponder {
       return resendRoute != null
               && connection.getProfile().skipsBackoffOnHigherEpoch()
               && hints.isEnabled()
+              // A failover has raised the backoff, which then costs more than any reload.
+              && (append.isResendAfterRecovery() || canAffordLeaderHints())
           ? failure.toBuilder().setCode(ErrorCode.NOT_LEADER).setRoute(resendRoute).build()
           : failure;
     }

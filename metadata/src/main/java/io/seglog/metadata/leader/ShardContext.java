@@ -13,6 +13,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.LoopLoad;
+import io.seglog.runtime.PacingPolicy;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -108,6 +109,11 @@ record ShardContext(
     @Override
     public Cancellable scheduleTick(long delayNanos, Runnable task) {
       return delegate.scheduleTick(delayNanos, () -> guard.execute(task));
+    }
+
+    @Override
+    public PacingPolicy getPacing() {
+      return delegate.getPacing();
     }
 
     @Override

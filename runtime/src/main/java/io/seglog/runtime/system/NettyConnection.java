@@ -351,6 +351,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       if (outageMonitor != null) {
         outageMonitor.recordData(System.nanoTime());
       }
+      eventLoop.getPacing().recordInput(((ByteBuf) message).readableBytes());
       assembler.addChunk((ByteBuf) message);
       deliverFrames();
       reportMemoryUsage();

@@ -6,6 +6,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.LoadMeter;
 import io.seglog.runtime.LoopLoad;
+import io.seglog.runtime.PacingPolicy;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
@@ -20,11 +21,17 @@ final class NettyEventLoop implements EventLoop {
   private final long gridOriginNanos = System.nanoTime();
   private final SchedulerStatistics statistics = new SchedulerStatistics();
   private final LoadMeter loadMeter = new LoadMeter(System::nanoTime, statistics::readTimes);
+  private final PacingPolicy pacing = new PacingPolicy(System::nanoTime, loadMeter::getLoad);
 
   NettyEventLoop(ThreadFactory threadFactory, SystemHost host) {
     ThreadFactory measuringFactory = loop -> threadFactory.newThread(() -> runMeasured(loop));
     ioLoop =
-        new MultiThreadIoEventLoopGroup(1, measuringFactory, Transport.createIoHandlerFactory())
+        new MultiThreadIoEventLoopGroup(
+                1,
+                measuringFactory,
+                executor ->
+                    new PacedIoHandler(
+                        Transport.createIoHandlerFactory().newHandler(executor), pacing))
             .next();
     this.host = host;
   }
@@ -56,12 +63,16 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public PacingPolicy getPacing() {
+    return pacing;
+  }
+
+  @Override
   public LoopLoad getLoad() {
     return loadMeter.getLoad();
   }
 
   private void runMeasured(Runnable loop) {
-    statistics.openFile();
     try {
       loop.run();
     } finally {

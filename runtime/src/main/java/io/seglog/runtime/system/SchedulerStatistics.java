@@ -15,16 +15,10 @@ final class SchedulerStatistics {
   private final byte[] text = new byte[MAX_TEXT_BYTES];
   private @Nullable RandomAccessFile file;
 
-  /** Opens the file for the thread's whole life, because descriptors may run out later. */
-  void openFile() {
-    try {
-      file = new RandomAccessFile("/proc/thread-self/schedstat", "r");
-    } catch (IOException e) {
-      file = null; // readTimes reports only the CPU time.
-    }
-  }
-
   ThreadTimes readTimes() {
+    if (file == null) {
+      openFile();
+    }
     if (file == null) {
       return new ThreadTimes(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(), 0);
     }
@@ -35,6 +29,15 @@ final class SchedulerStatistics {
       return new ThreadTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The file stays open for the thread's life. A client's loop never needs the descriptor. */
+  private void openFile() {
+    try {
+      file = new RandomAccessFile("/proc/thread-self/schedstat", "r");
+    } catch (IOException e) {
+      file = null; // The system has no such file, or the process has no free descriptor.
     }
   }
 

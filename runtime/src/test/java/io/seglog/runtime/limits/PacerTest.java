@@ -9,7 +9,9 @@ class PacerTest implements Clock {
   private static final long MILLISECOND_NANOS = 1_000_000;
 
   private long nowNanos;
-  private final Pacer pacer = new Pacer(this, MILLISECOND_NANOS / 2, 10 * MILLISECOND_NANOS);
+  private double scale = 1;
+  private final Pacer pacer =
+      new Pacer(this, MILLISECOND_NANOS / 2, 10 * MILLISECOND_NANOS, () -> scale);
 
   @Override
   public long getNanoTime() {
@@ -29,6 +31,15 @@ class PacerTest implements Clock {
     pacer.recordRound(1000);
     assertThat(pacer.getDelayNanos()).isEqualTo(10 * MILLISECOND_NANOS);
     nowNanos += 10 * MILLISECOND_NANOS;
+    assertThat(pacer.getDelayNanos()).isZero();
+  }
+
+  @Test
+  void scalesIntervalAndSkipsTinyDelay() {
+    scale = 0.25;
+    pacer.recordRound(1000);
+    assertThat(pacer.getDelayNanos()).isEqualTo(10 * MILLISECOND_NANOS / 4);
+    pacer.recordRound(1);
     assertThat(pacer.getDelayNanos()).isZero();
   }
 

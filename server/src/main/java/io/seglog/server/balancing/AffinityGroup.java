@@ -20,9 +20,6 @@ import java.util.function.Predicate;
 final class AffinityGroup {
   private static final int MAX_LISTED_LEADER_COUNT = 32;
 
-  /** A group is scattered if it has more than this many leaders beyond twice its need. */
-  private static final int MAX_EXTRA_LEADER_COUNT = 1;
-
   /** Receivers count as equal if the parts of the group that they can take round alike. */
   private static final int CAPACITY_LEVEL_COUNT = 4;
 
@@ -75,7 +72,7 @@ final class AffinityGroup {
   }
 
   boolean isScattered() {
-    return getLeaderCount() > 2 * computeNeededLeaderCount() + MAX_EXTRA_LEADER_COUNT;
+    return getLeaderCount() > 2 * computeNeededLeaderCount();
   }
 
   AffinityGroupStatus createStatus(boolean scattered) {

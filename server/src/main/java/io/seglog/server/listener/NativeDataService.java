@@ -38,9 +38,9 @@ public final class NativeDataService {
     pushExecutor =
         new PacedExecutor(
             context.environment().eventLoop(),
-            new Pacer(
-                context.environment().clock(),
-                context.settings().getValue(ReplicationSettings.FRAME_INTERVAL),
+            Pacer.createForReads(
+                context.environment(),
+                2 * context.settings().getValue(ReplicationSettings.FRAME_INTERVAL),
                 MAX_PUSH_INTERVAL_NANOS));
     counters = new ListenerCounters(context.environment().metrics());
     subscriptionBudget =

@@ -221,6 +221,7 @@ final class SimulatedConnection implements Connection {
         eventLoop.chargeCpu(
             socketCallNanos + SimulatedCpu.FRAME_NANOS + SimulatedCpu.BYTE_NANOS * payload.length);
         socketCallNanos = 0;
+        eventLoop.getPacing().recordInput(payload.length);
         deliverFrame(handler, payload);
       } else if (input.isAtEnd()) {
         abortConnection();

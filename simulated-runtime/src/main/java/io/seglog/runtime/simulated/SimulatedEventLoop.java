@@ -4,6 +4,7 @@ import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.LoadMeter;
 import io.seglog.runtime.LoopLoad;
+import io.seglog.runtime.PacingPolicy;
 import io.seglog.runtime.ThreadTimes;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -25,6 +26,8 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
 
   private final Queue<Runnable> networkEvents = new ArrayDeque<>();
   private final LoadMeter loadMeter;
+  private final PacingPolicy pacing;
+  private boolean isPollScheduled;
   private boolean isRunScheduled;
 
   SimulatedEventLoop(Simulator simulator, SimulatedProcess process, String name) {
@@ -32,6 +35,12 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
     loadMeter =
         new LoadMeter(
             simulator::getNanoTime, () -> new ThreadTimes(getCpuNanos(), getRunQueueNanos()));
+    pacing = new PacingPolicy(simulator::getNanoTime, loadMeter::getLoad);
+  }
+
+  @Override
+  public PacingPolicy getPacing() {
+    return pacing;
   }
 
   @Override
@@ -58,6 +67,11 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
     if (isRunScheduled || !process.isRunnable() || (tasks.isEmpty() && networkEvents.isEmpty())) {
       return;
     }
+    long pollDelayNanos = tasks.isEmpty() ? pacing.getPollDelayNanos() : 0;
+    if (pollDelayNanos > 0) {
+      schedulePoll(pollDelayNanos);
+      return;
+    }
     isRunScheduled = true;
     RandomGenerator random = simulator.getRandom();
     long limitNanos =
@@ -65,9 +79,26 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
     simulator.scheduleNanos(random.nextLong(MIN_WAKEUP_NANOS, limitNanos), this::runIteration);
   }
 
+  private void schedulePoll(long delayNanos) {
+    if (!isPollScheduled) {
+      isPollScheduled = true;
+      simulator.scheduleNanos(
+          delayNanos,
+          () -> {
+            isPollScheduled = false;
+            requestWakeup();
+          });
+    }
+  }
+
   private void runIteration() {
     chargeCpu(SimulatedCpu.WAKEUP_NANOS);
-    runQueue(networkEvents, networkEvents.size(), this::runTasks);
+    if (pacing.getPollDelayNanos() > 0) {
+      runTasks();
+    } else {
+      pacing.beginPoll();
+      runQueue(networkEvents, networkEvents.size(), this::runTasks);
+    }
   }
 
   private void runTasks() {

@@ -68,6 +68,8 @@ class KafkaPacingTest {
   @Test
   void batchesMoreForManyBusyConnections() {
     startClients(16, 3);
+    // The load average needs this time to rise.
+    runLoad(20_000, Duration.ofMillis(500));
     runLoad(20_000, Duration.ofMillis(500));
 
     // A simulated broker has up to three loops, each of which responds once per millisecond.
@@ -97,6 +99,7 @@ class KafkaPacingTest {
           new ModelConsumer(partitions.subList(index % 4 * share, (index % 4 + 1) * share)));
     }
     fixture.simulator.getNetwork().setLatency(Duration.ofMillis(1), Duration.ofMillis(1));
+    fixture.cluster.findBroker(leaderId).orElseThrow().getMachine().getCpu().setCoreCount(4);
     // Opens the segments.
     runLoad(2000, Duration.ofMillis(300));
     runLoad(0, Duration.ofMillis(100));

@@ -59,11 +59,30 @@ class KafkaProducerTest {
     assertThat(countAppendedRecords()).isEqualTo(10);
   }
 
-  /** NOT_LEADER_OR_FOLLOWER would make the client reload the metadata of all its topics. */
   @Test
-  void requestsResendWithoutMetadataRefresh() {
+  void raisesHintedEpochForProducerOfFewPartitionsSoThatResendSkipsBackoff() {
     produceValues(connectToLeader(), 0, 0, "first");
     SimulatedKafkaClient connection = connectToLeader();
+    sendValues(connection, 0, 1, "second");
+    PartitionProduceResponse refusal = awaitResults(connection).getFirst();
+    assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(refusal.currentLeader().leaderEpoch()).isEqualTo(lookUpRoute().getEpoch() + 1);
+    assertThat(produceValues(connection, 0, 1, "second")).isEqualTo(Errors.NONE);
+  }
+
+  /** NOT_LEADER_OR_FOLLOWER would make the client reload the metadata of all its topics. */
+  @Test
+  void requestsResendOfProducerOfManyPartitionsWithoutMetadataRefresh() {
+    produceValues(connectToLeader(), 0, 0, "first");
+    SimulatedKafkaClient connection = connectToLeader();
+    // A partition counts although its batch is refused.
+    var wideTopic = new TopicProduceData().setName(ClusterFixture.TOPIC);
+    for (int index = 1; index <= 3400; index++) {
+      wideTopic
+          .partitionData()
+          .add(new PartitionProduceData().setIndex(index).setRecords(createBatch(0, 0, "refused")));
+    }
+    connection.callApi(createProduce(wideTopic), 12);
     sendValues(connection, 0, 1, "second");
     PartitionProduceResponse refusal = awaitResults(connection).getFirst();
     assertThat(Errors.forCode(refusal.errorCode())).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);

@@ -1,0 +1,95 @@
+package io.seglog.runtime;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides how much one event loop batches. The loop polls its sockets once per round, and all work
+ * that a poll causes shares its frames and its group commit, so a record waits once per broker. The
+ * round is proportional to the loop's busy share, which includes its wait for a CPU. There are no
+ * rounds unless most appends come from senders whose rate a delay does not lower.
+ * journal/load-pacing.md has the measurements. Confined to its loop.
+ */
+public final class PacingPolicy {
+  /** The round is this many frame intervals, times the busy share. */
+  private static final int FRAME_INTERVALS_PER_ROUND = 12;
+
+  /** A busier loop batches by itself, and a longer delay would only add to its queueing time. */
+  private static final double MAX_APPEND_SCALE = 0.5;
+
+  /** An append waits for up to three rounds, which must stay far below every timeout. */
+  private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  /** A shorter delay saves less than its timer costs. */
+  public static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  /** A poll that reads this much is followed by no delay, so rounds do not limit the bandwidth. */
+  private static final int FULL_ROUND_BYTES = 2 << 20;
+
+  private static final int AVERAGED_APPEND_COUNT = 64;
+  private static final long APPEND_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final LongSupplier nanoTime;
+  private final Supplier<LoopLoad> loadSource;
+  private long frameIntervalNanos;
+  private double deferrableShare;
+  private long lastAppendNanos;
+  private long roundStartNanos;
+  private long roundBytes;
+
+  public PacingPolicy(LongSupplier nanoTime, Supplier<LoopLoad> loadSource) {
+    this.nanoTime = nanoTime;
+    this.loadSource = loadSource;
+  }
+
+  /** Sets {@code network.frame.interval}. With the default of 0, the loop has no rounds. */
+  public void setFrameIntervalNanos(long frameIntervalNanos) {
+    this.frameIntervalNanos = frameIntervalNanos;
+  }
+
+  /** Records a request with appends, and whether its sender keeps its rate if it is delayed. */
+  public void recordAppend(boolean deferrable) {
+    lastAppendNanos = nanoTime.getAsLong();
+    deferrableShare += ((deferrable ? 1 : 0) - deferrableShare) / AVERAGED_APPEND_COUNT;
+  }
+
+  /** Returns the factor from 0 to 1 for a pause for which no append waits. */
+  public double getReadScale() {
+    return loadSource.get().getBusyShare();
+  }
+
+  /** Returns the factor from 0 to 0.5 for a pause for which appends wait. */
+  public double getAppendScale() {
+    if (deferrableShare <= 0.5 || nanoTime.getAsLong() - lastAppendNanos > APPEND_LIFETIME_NANOS) {
+      return 0;
+    }
+    return (2 * deferrableShare - 1) * Math.min(getReadScale(), MAX_APPEND_SCALE);
+  }
+
+  /** The loop calls this before it polls its sockets. */
+  public void beginPoll() {
+    roundBytes = 0;
+  }
+
+  /** The loop calls this for received bytes. The first ones after a poll start a round. */
+  public void recordInput(int sizeBytes) {
+    if (roundBytes == 0) {
+      roundStartNanos = nanoTime.getAsLong();
+    }
+    roundBytes += sizeBytes;
+  }
+
+  /** Returns the time until the loop should poll its sockets again. */
+  public long getPollDelayNanos() {
+    if (roundBytes == 0) {
+      return 0;
+    }
+    double nominalNanos = FRAME_INTERVALS_PER_ROUND * (double) frameIntervalNanos;
+    double roundNanos =
+        Math.min(getAppendScale() * nominalNanos, (double) MAX_ROUND_NANOS)
+            * (1 - (double) roundBytes / FULL_ROUND_BYTES);
+    long delayNanos = roundStartNanos + (long) roundNanos - nanoTime.getAsLong();
+    return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
+  }
+}
