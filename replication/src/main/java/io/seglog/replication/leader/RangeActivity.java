@@ -8,9 +8,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The writers, write rate and idle time of one range, sampled about once per second while it is
- * written.
+ * written. It extends the sketch, because a separate object would cost each append a cache miss.
  */
-final class RangeActivity {
+final class RangeActivity extends WriterSketch {
   /** The weight that older samples keep at each new one, while every sample has a write. */
   private static final float FAST_DECAY = 0.7f;
 
@@ -22,7 +22,6 @@ final class RangeActivity {
 
   private static final long RECENT_WRITE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final WriterSketch writers = new WriterSketch();
   private long committedBytes;
   private long sampleNanos;
   private long sampledBytes;
@@ -39,7 +38,7 @@ final class RangeActivity {
   }
 
   void recordWriter(AppendOptions options) {
-    writers.addBatch(options.writerKey(), options.isClientNearby());
+    addBatch(options.writerKey(), options.isClientNearby());
   }
 
   void recordCommit(int sizeBytes) {
@@ -79,8 +78,8 @@ final class RangeActivity {
         getBytesPerSecond(),
         (long) recentBytesPerSecond,
         placementGroup.isEmpty()
-            ? writers.createSummary()
-            : writers.createGroupSummary(placementGroup));
+            ? createSummary()
+            : createGroupSummary(placementGroup));
   }
 
   boolean wasRecentlyWritten(long nowNanos) {

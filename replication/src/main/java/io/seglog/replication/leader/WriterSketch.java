@@ -9,7 +9,7 @@ import io.seglog.replication.WriterSummary;
  * Tracks the min-hash of a range's current writers in constant space. It counts turns, which are
  * runs of batches from one writer, so that a producer that writes in bursts counts like any other.
  */
-final class WriterSketch {
+sealed class WriterSketch permits RangeActivity {
   /** By then, an equally active writer has had no turn with a probability of about 2%. */
   private static final int CONFIRMING_TURN_COUNT = 5;
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * The last five batches of each producer of one range.
  *
  * <p>Every replica updates a table for every batch, and a broker has thousands of tables, so an
- * update misses the CPU cache. Entries are therefore 64 bytes each, inline in one open-addressed
+ * update misses the CPU cache. Entries are therefore 72 bytes each, inline in one open-addressed
  * array. Times are seconds on any monotonic clock.
  */
 public final class ProducerTable {
@@ -37,7 +37,8 @@ public final class ProducerTable {
   private static final int NEWEST_OFFSET = 9;
   private static final int OFFSET_GAPS = 11;
   private static final int APPEND_SECONDS = 15;
-  private static final int ENTRY_LENGTH = 16;
+  private static final int MAX_TIMESTAMP = 16;
+  private static final int ENTRY_LENGTH = 18;
 
   // A header is OCCUPIED_BIT | batchCount << BATCH_COUNT_SHIFT | epoch.
   private static final int OCCUPIED_BIT = 1 << 24;
@@ -47,17 +48,10 @@ public final class ProducerTable {
   private static final int NO_ENTRY = -1;
   private static final int[] NO_ENTRIES = {};
 
-  private static final long[] NO_TIMESTAMPS = {};
-
   private int[] entries = NO_ENTRIES;
 
-  /** Element i is the {@link RetainedBatches#maxTimestamp} of entry {@code i * ENTRY_LENGTH}. */
-  private long[] maxTimestamps = NO_TIMESTAMPS;
-
-  /**
-   * A copy of {@code entries.length - 1}, so that an entry can load before the array's header has.
-   */
-  private int indexMask;
+  /** The capacity minus 1. With this copy, an entry can load before the array's header has. */
+  private int slotMask;
 
   private int producerCount;
   private int maxProducerCount = MAX_PRODUCER_COUNT;
@@ -97,6 +91,12 @@ public final class ProducerTable {
 
   public boolean hasProducer(long producerId) {
     return findEntry(producerId) != NO_ENTRY;
+  }
+
+  /** Loads the producer's likely entry into the CPU cache. The result only keeps the loads alive. */
+  public int prefetchEntry(long producerId) {
+    int entry = findHomeEntry(producerId);
+    return producerCount == 0 ? 0 : entries[entry] + entries[entry + ENTRY_LENGTH - 1];
   }
 
   /** Classifies a batch without changing the table. */
@@ -304,7 +304,7 @@ public final class ProducerTable {
     if (getEpoch(entry) != epoch || getNextSequence(entry) != wrappedSequence) {
       setHeader(entry, epoch, 0);
       entries[entry + NEXT_SEQUENCE] = wrappedSequence;
-      maxTimestamps[entry / ENTRY_LENGTH] = Long.MIN_VALUE;
+      setLong(entry + MAX_TIMESTAMP, Long.MIN_VALUE);
     }
     entries[entry + APPEND_SECONDS] = appendSeconds;
     return entry;
@@ -326,11 +326,11 @@ public final class ProducerTable {
   }
 
   long getMaxTimestamp(int entry) {
-    return maxTimestamps[entry / ENTRY_LENGTH];
+    return getLong(entry + MAX_TIMESTAMP);
   }
 
   void raiseMaxTimestamp(int entry, long timestamp) {
-    maxTimestamps[entry / ENTRY_LENGTH] = Math.max(getMaxTimestamp(entry), timestamp);
+    setLong(entry + MAX_TIMESTAMP, Math.max(getMaxTimestamp(entry), timestamp));
   }
 
   /**
@@ -427,12 +427,15 @@ public final class ProducerTable {
 
   /** Returns the producer's entry, or the free entry at which it would be inserted. */
   private int probeEntries(long producerId) {
-
-    int entry = ((int) Hashes.mixBits(producerId) * ENTRY_LENGTH) & indexMask;
+    int entry = findHomeEntry(producerId);
     while (entries[entry + HEADER] != 0 && getProducerId(entry) != producerId) {
-      entry = (entry + ENTRY_LENGTH) & indexMask;
+      entry = entry + ENTRY_LENGTH == entries.length ? 0 : entry + ENTRY_LENGTH;
     }
     return entry;
+  }
+
+  private int findHomeEntry(long producerId) {
+    return ((int) Hashes.mixBits(producerId) & slotMask) * ENTRY_LENGTH;
   }
 
   private int insertEntry(long producerId) {
@@ -440,7 +443,7 @@ public final class ProducerTable {
     int entry = probeEntries(producerId);
     setLong(entry + PRODUCER_ID, producerId);
     entries[entry + HEADER] = OCCUPIED_BIT;
-    maxTimestamps[entry / ENTRY_LENGTH] = Long.MIN_VALUE;
+    setLong(entry + MAX_TIMESTAMP, Long.MIN_VALUE);
     producerCount++;
     addUsage(1, 0);
     return entry;
@@ -458,22 +461,19 @@ public final class ProducerTable {
   private void rebuildTable(int[] retainedEntries, int capacity) {
     var rebuilt = new ProducerTable();
     rebuilt.entries = new int[computeArrayLength(capacity)];
-    rebuilt.indexMask = rebuilt.entries.length - 1;
-    rebuilt.maxTimestamps = new long[rebuilt.entries.length / ENTRY_LENGTH];
+    rebuilt.slotMask = rebuilt.entries.length / ENTRY_LENGTH - 1;
     for (int entry : retainedEntries) {
       int rebuiltEntry = rebuilt.probeEntries(getProducerId(entry));
       System.arraycopy(entries, entry, rebuilt.entries, rebuiltEntry, ENTRY_LENGTH);
-      rebuilt.maxTimestamps[rebuiltEntry / ENTRY_LENGTH] = getMaxTimestamp(entry);
     }
     addUsage(retainedEntries.length - producerCount, rebuilt.getHeapBytes() - getHeapBytes());
     entries = rebuilt.entries;
-    maxTimestamps = rebuilt.maxTimestamps;
-    indexMask = rebuilt.indexMask;
+    slotMask = rebuilt.slotMask;
     producerCount = retainedEntries.length;
   }
 
   private long getHeapBytes() {
-    return (long) entries.length * Integer.BYTES + (long) maxTimestamps.length * Long.BYTES;
+    return (long) entries.length * Integer.BYTES;
   }
 
   private void addUsage(long addedProducerCount, long addedHeapBytes) {
