@@ -177,7 +177,9 @@ final class LeaderStream {
       verifyChecksum(payload);
     }
     long previousEntryCount = receivedEntryCount;
-    if ((toggle++ & 1) == 0) { variantFollowerA(payload); } else { variantFollowerB(payload); }
+    while (payload.isReadable() && channel.isOpen()) {
+      handleEntry(payload);
+    }
     if (receivedEntryCount > previousEntryCount) {
       unsyncedFrames.add(new UnsyncedFrame(receivedEntryCount, lastWriteSequence));
       onStoreChange();
@@ -239,48 +241,6 @@ final class LeaderStream {
     if (!isReceiving()) {
       offsetFeed.runCallbacks();
     }
-  }
-
-  private int toggle;
-  private long prefetchSink;
-  private int prefetchedIndex;
-  private final int[] pSlots = new int[32];
-  private final long[] pIds = new long[32];
-  private void variantFollowerA(ByteBuf payload) {
-    while (payload.isReadable() && channel.isOpen()) {
-      handleEntry(payload);
-    }
-  }
-  private void variantFollowerB(ByteBuf payload) {
-    prefetchedIndex = 0;
-    while (payload.isReadable() && channel.isOpen()) {
-      if (payload.readerIndex() >= prefetchedIndex) prefetch(payload);
-      handleEntry(payload);
-    }
-  }
-  private void prefetch(ByteBuf payload) {
-    int index = payload.readerIndex();
-    int count = 0;
-    while (count < 32 && index + 80 < payload.writerIndex()) {
-      int type = payload.getByte(index);
-      if (type != ReplicationFrames.BATCH && type != ReplicationFrames.BARE_BATCH) break;
-      pSlots[count] = payload.getInt(index + 1);
-      index += type == ReplicationFrames.BATCH ? 13 : 5;
-      batch.wrapBuffer(payload, index);
-      pIds[count++] = batch.getProducerId();
-      index += batch.getSizeBytes();
-    }
-    prefetchedIndex = index;
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      FollowerReplica r = replicasBySlot.get(pSlots[i]);
-      if (r != null) sum += r.lastWriteTick + r.producers.getProducerCount();
-    }
-    for (int i = 0; i < count; i++) {
-      FollowerReplica r = replicasBySlot.get(pSlots[i]);
-      if (r != null) sum += r.stored.getEndOffset() + r.producers.prefetchEntry(pIds[i]);
-    }
-    prefetchSink = sum;
   }
 
   /** One checksum covers all entries, so the batches are not verified one by one. */

@@ -183,33 +183,6 @@ final class LinkConnection {
     if (acknowledgedEntryCount < timedEntryCount && timedEntryCount <= durableEntryCount) {
       pipeline.getPacer().recordRoundTrip(timedFrameNanos);
     }
-    if ((toggle++ & 1) == 0) variantAckA(durableEntryCount); else variantAckB(durableEntryCount);
-    completeRoundTrips(pingCount);
-    updateThrottling();
-  }
-  private int toggle;
-  private long sink;
-  private final PendingAppend[] pf = new PendingAppend[32];
-  private void variantAckA(long d) { ackTo(d); }
-  private void variantAckB(long d) {
-    while (acknowledgedEntryCount < d && !closed) {
-      int n = (int) Math.min(32, d - acknowledgedEntryCount);
-      int c = 0, k = 0;
-      for (SentEntry e : unacknowledgedEntries) {
-        if (k++ == n) break;
-        if (e instanceof PendingAppend a) pf[c++] = a;
-      }
-      long sum = 0;
-      for (int i = 0; i < c; i++) sum += pf[i].segment.commitOffset + (pf[i].segment.frozen ? 1 : 0);
-      if (c > 0 && pf[c-1].segment.commitOffset <= pf[c-1].baseOffset) {
-        for (int i = 0; i < c; i++) sum += pf[i].segment.stored.getEndOffset() + pf[i].segment.range.prefetchA();
-        for (int i = 0; i < c; i++) sum += pf[i].segment.range.prefetchListeners();
-      }
-      sink = sum;
-      ackTo(acknowledgedEntryCount + n);
-    }
-  }
-  private void ackTo(long durableEntryCount) {
     while (acknowledgedEntryCount < durableEntryCount && !closed) {
       SentEntry entry = unacknowledgedEntries.remove();
       acknowledgedEntryCount++;
@@ -217,6 +190,8 @@ final class LinkConnection {
       ticksSinceProgress = 0;
       entry.onAcknowledged(link);
     }
+    completeRoundTrips(pingCount);
+    updateThrottling();
   }
 
   /** Sends the frames whose local writes are durable. */

@@ -50,7 +50,6 @@ public abstract class ObservedRange extends TrafficCounter implements ReadableRa
     listeners.remove(listener);
   }
 
-  public int prefetchListeners() { int s = 0; for (int i = 0; i < listeners.size(); i++) { Listener l = listeners.get(i); s += l instanceof Runnable ? 1 : 0; } return s; }
   protected boolean hasListeners() {
     return !listeners.isEmpty();
   }
