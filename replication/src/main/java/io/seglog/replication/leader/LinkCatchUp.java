@@ -1,7 +1,6 @@
 package io.seglog.replication.leader;
 
 import io.netty.buffer.ByteBuf;
-import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
@@ -34,7 +33,6 @@ final class LinkCatchUp {
   /** Slots whose read the store has refused. They wait for the next tick. */
   private final List<LinkSlot> deferredSlots = new ArrayList<>();
 
-  private final BatchView batch = new BatchView();
   private long budgetBytes = BASE_BYTES_PER_TICK;
   private long unacknowledgedBytes;
   private int readCount;
@@ -141,11 +139,8 @@ final class LinkCatchUp {
   /** Returns the offset after the last batch. */
   private long sendChunk(LinkSlot slot, ByteBuf batches) {
     int sizeBytes = batches.readableBytes();
-    ByteBuf unparsed = batches.duplicate();
-    while (unparsed.isReadable()) {
-      Frames.readBatch(unparsed, batch);
-    }
-    var chunk = new Chunk(slot.segment, batch.getEndOffset(), sizeBytes);
+    var chunk =
+        new Chunk(slot.segment, Frames.findEndOffset(batches, slot.catchUpOffset), sizeBytes);
     connection
         .startEntry(ReplicationFrames.MISSED, slot.index, Integer.BYTES + sizeBytes, chunk)
         .writeInt(sizeBytes)

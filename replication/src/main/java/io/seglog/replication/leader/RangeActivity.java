@@ -77,9 +77,7 @@ final class RangeActivity extends WriterSketch {
         route,
         getBytesPerSecond(),
         (long) recentBytesPerSecond,
-        placementGroup.isEmpty()
-            ? createSummary()
-            : createGroupSummary(placementGroup));
+        placementGroup.isEmpty() ? createSummary() : createGroupSummary(placementGroup));
   }
 
   boolean wasRecentlyWritten(long nowNanos) {

@@ -93,12 +93,6 @@ public final class ProducerTable {
     return findEntry(producerId) != NO_ENTRY;
   }
 
-  /** Loads the producer's likely entry into the CPU cache. The result only keeps the loads alive. */
-  public int prefetchEntry(long producerId) {
-    int entry = findHomeEntry(producerId);
-    return producerCount == 0 ? 0 : entries[entry] + entries[entry + ENTRY_LENGTH - 1];
-  }
-
   /** Classifies a batch without changing the table. */
   public SequenceStatus checkSequence(BatchView batch, long commitOffset) {
     long producerId = batch.getProducerId();
@@ -315,14 +309,19 @@ public final class ProducerTable {
     // A batch that is more than 2^31 records old is no longer in flight, so it can be dropped.
     int olderCount =
         gap > Integer.MAX_VALUE ? 0 : Math.min(getBatchCount(entry), RETAINED_BATCH_COUNT - 1);
-    System.arraycopy(
-        entries, entry + NEXT_SEQUENCE, entries, entry + BASE_SEQUENCES, RETAINED_BATCH_COUNT);
-    System.arraycopy(
-        entries, entry + OFFSET_GAPS, entries, entry + OFFSET_GAPS + 1, RETAINED_BATCH_COUNT - 2);
+    shiftUp(entry + NEXT_SEQUENCE, RETAINED_BATCH_COUNT);
+    shiftUp(entry + OFFSET_GAPS, RETAINED_BATCH_COUNT - 2);
     entries[entry + NEXT_SEQUENCE] = (getNextSequence(entry) + recordCount) & SEQUENCE_MASK;
     entries[entry + OFFSET_GAPS] = (int) gap;
     setLong(entry + NEWEST_OFFSET, baseOffset);
     setHeader(entry, getEpoch(entry), olderCount + 1);
+  }
+
+  /** For so few elements, the call of {@link System#arraycopy} costs more than the copy. */
+  private void shiftUp(int startIndex, int count) {
+    for (int i = count; i > 0; i--) {
+      entries[startIndex + i] = entries[startIndex + i - 1];
+    }
   }
 
   long getMaxTimestamp(int entry) {
@@ -427,15 +426,11 @@ public final class ProducerTable {
 
   /** Returns the producer's entry, or the free entry at which it would be inserted. */
   private int probeEntries(long producerId) {
-    int entry = findHomeEntry(producerId);
+    int entry = ((int) Hashes.mixBits(producerId) & slotMask) * ENTRY_LENGTH;
     while (entries[entry + HEADER] != 0 && getProducerId(entry) != producerId) {
       entry = entry + ENTRY_LENGTH == entries.length ? 0 : entry + ENTRY_LENGTH;
     }
     return entry;
-  }
-
-  private int findHomeEntry(long producerId) {
-    return ((int) Hashes.mixBits(producerId) & slotMask) * ENTRY_LENGTH;
   }
 
   private int insertEntry(long producerId) {

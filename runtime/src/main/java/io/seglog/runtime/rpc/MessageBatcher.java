@@ -62,10 +62,9 @@ public final class MessageBatcher {
     ByteBuf completeFrame = frame;
     if (completeFrame != null) {
       frame = null;
-      // Growing a frame copies it, so the next one starts with room for a similar load.
-      capacityBytes =
-          Math.clamp(
-              2L * completeFrame.writerIndex(), MIN_CAPACITY_BYTES, MAX_INITIAL_CAPACITY_BYTES);
+      // Growing a frame copies it, so the next one starts with room for the recent peak.
+      long peakBytes = Math.max(2L * completeFrame.writerIndex(), capacityBytes * 3L / 4);
+      capacityBytes = Math.clamp(peakBytes, MIN_CAPACITY_BYTES, MAX_INITIAL_CAPACITY_BYTES);
       channel.sendMessage(completeFrame);
     }
   }
