@@ -11,6 +11,15 @@ public interface ActiveReplicas {
   /** Returns whether this incarnation still leads, follows or recovers the segment. */
   boolean isActive(SegmentId segmentId);
 
+  /**
+   * Returns whether this incarnation writes the segment, or receives it from a live leader. The
+   * link then reports a seal or a deletion, also one that happened while it was held.
+   */
+  boolean isReplicating(SegmentId segmentId);
+
+  /** Returns the budget that maintenance shares with the rolls and recoveries of this loop. */
+  BackgroundBudget getBackgroundBudget();
+
   /** Returns the commit offset that the segment's leader published to this replica, or -1. */
   long getPublishedCommitOffset(SegmentId segmentId);
 

@@ -223,6 +223,18 @@ public final class Replication {
     }
 
     @Override
+    public boolean isReplicating(SegmentId segmentId) {
+      return leaders.isWriting(segmentId)
+          || (followers.hasReplica(segmentId)
+              && followers.findFollowedRoute(segmentId.rangeId()) != null);
+    }
+
+    @Override
+    public BackgroundBudget getBackgroundBudget() {
+      return context.budget();
+    }
+
+    @Override
     public long getPublishedCommitOffset(SegmentId segmentId) {
       return Math.max(
           followers.getPublishedCommitOffset(segmentId), leaders.getCommitOffset(segmentId));

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class RangeAcquisition {
   private static final int NO_EPOCH = -1;
 
+  /** Bounds the wait of a load, at 2 s for each read. */
+  private static final int MAX_REREAD_COUNT = 4;
+
   private final LeaderContext context;
   private final LedRange range;
   private final RangeId rangeId;
@@ -34,6 +37,7 @@ final class RangeAcquisition {
   private long deferralEndTick;
   private boolean deferred;
   private boolean started;
+  private boolean isRereading;
   private @Nullable Cancellable retryTimer;
 
   RangeAcquisition(LeaderContext context, LedRange range, RangeId rangeId) {
@@ -58,9 +62,9 @@ final class RangeAcquisition {
     }
   }
 
-  /** Returns whether a recovery of the range waits for its turn on this broker. */
-  boolean isRecoveryQueued() {
-    return deferred && context.followers().isRecoveryScheduled(rangeId);
+  /** Returns whether the recovery waits for its turn, or the read for a shard that is busy. */
+  boolean isBacklogged() {
+    return deferred ? context.followers().isRecoveryScheduled(rangeId) : isRereading;
   }
 
   boolean isRecovering(int epoch) {
@@ -140,9 +144,16 @@ final class RangeAcquisition {
   }
 
   private void onRangeRead(Result<RangeState> result) {
+    isRereading = false;
     if (result.isFailure()) {
       if (recoveryEpoch != NO_EPOCH && Failures.isRetryable(result.getFailure())) {
         retryLater(result.getFailure());
+      } else if (result.hasErrorCode(ErrorCode.SHARD_UNAVAILABLE)
+          && context.shard().getActivity(rangeId).availability.isBacklogged()
+          && retryCount++ < MAX_REREAD_COUNT) {
+        // Refused clients would look their topics up and return, which lengthens the shard's queue.
+        isRereading = true;
+        readRange();
       } else {
         range.endLeadership(result.getFailure());
       }

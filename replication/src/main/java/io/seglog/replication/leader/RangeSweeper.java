@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.protocol.RangeId;
 import io.seglog.replication.peer.Ticker;
 import java.util.ArrayList;
@@ -41,9 +42,26 @@ final class RangeSweeper {
 
   private static final int MAX_CHECKED_RANGES_PER_TICK = 4096;
 
-  private record DueRoll(LedRange range, int epoch, boolean quiet) {
+  /** Ranges whose write rates are within this power of two roll in the order of their shards. */
+  private static final int RATE_CLASS_BITS = 4;
+
+  /**
+   * {@code replacesFollowers} says that the roll has no other cause. It is dropped if the followers
+   * have returned by its turn.
+   */
+  private record DueRoll(LedRange range, int epoch, int rateClass, boolean replacesFollowers) {
+    DueRoll(LedRange range, boolean replacesFollowers) {
+      this(range, range.getEpoch(), classifyRate(range), replacesFollowers);
+    }
+
     DueRoll(LedRange range) {
-      this(range, range.getEpoch(), range.isQuiet());
+      this(range, /* replacesFollowers= */ false);
+    }
+
+    private static int classifyRate(LedRange range) {
+      return range.isQuiet()
+          ? -1
+          : (Long.SIZE - Long.numberOfLeadingZeros(range.getBytesPerSecond())) / RATE_CLASS_BITS;
     }
 
     boolean isObsolete() {
@@ -56,7 +74,7 @@ final class RangeSweeper {
   private final LeaderContext context;
 
   /**
-   * Written ranges come first, and then the order is by shard, so that a group needs few Raft
+   * The busiest ranges come first, and then the order is by shard, so that a group needs few Raft
    * rounds.
    */
   private final Queue<DueRoll> dueRolls;
@@ -69,6 +87,7 @@ final class RangeSweeper {
   private final Map<ShardActivity, RangeId> skippedRangesByShard = new LinkedHashMap<>();
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
+  private final Runnable groupTask = this::startDueRolls;
   private @Nullable RollPass pass;
   private int lastRegroupSeconds;
   private long lastRegroupBytes;
@@ -82,7 +101,8 @@ final class RangeSweeper {
     this.context = context;
     dueRolls =
         new PriorityQueue<>(
-            Comparator.comparing(DueRoll::quiet)
+            Comparator.comparingInt(DueRoll::rateClass)
+                .reversed()
                 .thenComparing(
                     roll -> roll.range().getRangeId(),
                     RangeId.createShardOrder(context.getLoop().identity().getBrokerId())));
@@ -158,8 +178,11 @@ final class RangeSweeper {
       }
     }
     if (!dueRolls.isEmpty() && context.getTick() >= nextGroupTick) {
-      nextGroupTick = context.getTick() + GROUP_INTERVAL_TICKS;
-      startDueRolls();
+      if (context.planner().shouldHandOver()) {
+        startDueRolls();
+      } else {
+        context.peers().budget().requestTurn(groupTask);
+      }
     }
   }
 
@@ -175,25 +198,42 @@ final class RangeSweeper {
   }
 
   private void startDueRolls() {
+    nextGroupTick = context.getTick() + GROUP_INTERVAL_TICKS;
+    boolean handingOver = context.planner().shouldHandOver();
     // Unfinished recoveries and rolls use up the limit, so slow shards get less optional work.
     long transitionCount = context.table().countRangesInTransition();
     int windowSize = context.peers().computeShardWindowSize();
     long remainingRolls =
-        context.planner().shouldHandOver()
+        handingOver
             ? MAX_HANDOVERS_PER_GROUP
             : Math.clamp(
                 windowSize - transitionCount,
                 Math.min(windowSize, MAX_ROLLS_PER_GROUP) / MAX_SLOWDOWN_FACTOR,
                 MAX_ROLLS_PER_GROUP);
+    BackgroundBudget budget = context.peers().budget();
+    var offer = new FollowerOffer(context, decommissionPace);
+    ShardActivity lastShard = null;
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
+      ShardActivity shard = context.shard().getActivity(dueRolls.element().range().getRangeId());
+      if (!handingOver && !budget.hasBalance() && !shard.equals(lastShard)) {
+        return;
+      }
       DueRoll roll = dueRolls.remove();
-      if (roll.range().getEpoch() == roll.epoch()
-          && admitRoll(roll.range())
-          && roll.range().startPlannedRoll(null)) {
+      if (isStillDue(roll, offer) && admitRoll(roll.range()) && roll.range().startPlannedRoll(null)) {
         decommissionPace.recordRollStart(roll.range(), context.getTick());
         remainingRolls--;
+        lastShard = shard;
+        if (!handingOver) {
+          budget.chargeWork(BackgroundBudget.READ_COST_NANOS + BackgroundBudget.COMMAND_COST_NANOS);
+        }
       }
     }
+  }
+
+  private static boolean isStillDue(DueRoll roll, FollowerOffer offer) {
+    ActiveSegment segment = roll.range().getSegment();
+    return !roll.isObsolete()
+        && (!roll.replacesFollowers() || (segment != null && offer.shouldReplaceFollowers(segment)));
   }
 
   /**
@@ -244,9 +284,10 @@ final class RangeSweeper {
     boolean checkNextRanges() {
       for (int count = 0; count < MAX_CHECKED_RANGES_PER_TICK && ranges.hasNext(); count++) {
         LedRange range = ranges.next();
-        if (needsRoll(range)) {
+        boolean due = needsRoll(range);
+        if (due || needsOtherFollowers(range)) {
           if (admitRoll(range)) {
-            dueRolls.add(new DueRoll(range));
+            dueRolls.add(new DueRoll(range, /* replacesFollowers= */ !due));
           }
         } else if (needsRegrouping(range) && admitRoll(range)) {
           regroupedRanges.add(range);
@@ -295,9 +336,14 @@ final class RangeSweeper {
       if (range.getPhase() != LedRange.Phase.WRITING || segment == null) {
         return handoverDue && range.getPhase() == LedRange.Phase.IDLE;
       }
-      return handoverDue
-          || isAtAgeLimit(range, segment, nowNanos)
-          || offer.shouldReplaceFollowers(segment);
+      return handoverDue || isAtAgeLimit(range, segment, nowNanos);
+    }
+
+    private boolean needsOtherFollowers(LedRange range) {
+      ActiveSegment segment = range.getSegment();
+      return range.getPhase() == LedRange.Phase.WRITING
+          && segment != null
+          && offer.shouldReplaceFollowers(segment);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -42,6 +43,9 @@ final class SealProposal {
   private int retryCount;
   private boolean refusalLogged;
   private boolean urgent;
+
+  /** Set while the shard has not answered. Another broker may seal the segment meanwhile. */
+  private boolean mayBeSuperseded;
 
   /** {@code writer} is null if this incarnation did not lead the segment. */
   SealProposal(
@@ -87,7 +91,36 @@ final class SealProposal {
     window.submitProposal(this);
   }
 
+  long estimateCostNanos() {
+    return mayBeSuperseded ? BackgroundBudget.READ_COST_NANOS : BackgroundBudget.COMMAND_COST_NANOS;
+  }
+
+  /**
+   * After a shard was unreachable, this first reads the range. A leader that was cut off would
+   * otherwise add a command that has no effect to the Raft log for each of its segments.
+   */
   void sendCommand() {
+    if (mayBeSuperseded) {
+      context.shard().getRange(range.getRangeId(), this::onRangeRead);
+    } else {
+      proposeSeal();
+    }
+  }
+
+  private void onRangeRead(Result<RangeState> result) {
+    // A successor on this broker is probably this proposal's, and only a command returns its end.
+    if (result.isSuccess()
+        && (result.getValue().getEpoch() <= segmentId.epoch()
+            || context.peers().isLocalBroker(result.getValue().getLeaderId()))) {
+      mayBeSuperseded = false;
+      proposeSeal();
+    } else {
+      window.onCommandCompleted();
+      onResult(SealAndOpen.getDefaultInstance(), result);
+    }
+  }
+
+  private void proposeSeal() {
     SealAndOpen command = range.planNextState(!empty).setSeal(seal).build();
     context
         .shard()
@@ -136,6 +169,9 @@ final class SealProposal {
       scheduleReplacement(command);
       range.refuseRequests(Failures.create(ErrorCode.RANGE_UNAVAILABLE, message));
     } else {
+      // The waiting clients are refused. One that returns makes the retry urgent again.
+      urgent = false;
+      mayBeSuperseded = failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
       context.scheduleRetry(retryCount++, () -> retryCommand(failure));
       range.refuseRequests(failure);
     }

@@ -1,5 +1,7 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.BackgroundBudget;
+import io.seglog.replication.peer.PeerContext;
 import io.seglog.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -7,8 +9,9 @@ import java.util.SequencedSet;
 /**
  * Limits the concurrent seal commands of one data loop. A leader that loses its followers, as after
  * a pause, freezes all its segments at once. Without a limit, their commands would time out in the
- * shards' queues, and their retries would delay the ranges for which clients wait. Each unavailable
- * shard has a window of its own, because its commands only time out.
+ * shards' queues, and their retries would delay the ranges for which clients wait. Queued commands
+ * start within the {@link BackgroundBudget}. Each unavailable shard has a window of its own,
+ * because its commands only time out.
  */
 final class SealWindow {
   /**
@@ -18,20 +21,34 @@ final class SealWindow {
   private static final int MAX_RUNNING_COUNT = 24;
 
   private final EventLoop eventLoop;
+  private final BackgroundBudget budget;
+  private final int maxRunningCount;
+  private final Runnable drainTask = this::drainQueue;
   private final SequencedSet<SealProposal> queuedProposals = new LinkedHashSet<>();
   private int runningCount;
-  private boolean drainScheduled;
 
-  SealWindow(EventLoop eventLoop) {
-    this.eventLoop = eventLoop;
+  SealWindow(PeerContext context) {
+    this(context, MAX_RUNNING_COUNT);
+  }
+
+  private SealWindow(PeerContext context, int maxRunningCount) {
+    eventLoop = context.getEventLoop();
+    budget = context.budget();
+    this.maxRunningCount = maxRunningCount;
+  }
+
+  /** One request detects the return of a shard. More would all reach it at that moment. */
+  static SealWindow createOutageWindow(PeerContext context) {
+    return new SealWindow(context, 1);
   }
 
   /** Sends the command of {@code proposal} at once if it is urgent, and otherwise in FIFO order. */
   void submitProposal(SealProposal proposal) {
-    if (proposal.isUrgent() || (queuedProposals.isEmpty() && runningCount < MAX_RUNNING_COUNT)) {
+    if (proposal.isUrgent()) {
       startCommand(proposal);
     } else {
       queuedProposals.add(proposal);
+      requestDrain();
     }
   }
 
@@ -44,20 +61,22 @@ final class SealWindow {
 
   void onCommandCompleted() {
     runningCount--;
-    // A command can fail inline, so starting the next one here could recurse without a bound.
-    if (!drainScheduled && !queuedProposals.isEmpty()) {
-      drainScheduled = true;
-      eventLoop.execute(this::drainQueue);
+    requestDrain();
+  }
+
+  private void requestDrain() {
+    if (!queuedProposals.isEmpty() && runningCount <= maxRunningCount / 2) {
+      budget.requestTurn(drainTask);
     }
   }
 
   private void drainQueue() {
-    drainScheduled = false;
-    int freeCount = MAX_RUNNING_COUNT - runningCount;
+    int freeCount = maxRunningCount - runningCount;
     while (freeCount > 0 && !queuedProposals.isEmpty()) {
       SealProposal proposal = queuedProposals.removeFirst();
       if (proposal.selectWindow().equals(this)) {
         freeCount--;
+        budget.chargeWork(proposal.estimateCostNanos());
         startCommand(proposal);
       } else {
         proposal.submitCommand();

@@ -1,7 +1,7 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ShardAvailability;
-import io.seglog.runtime.EventLoop;
 
 /** The work that the led ranges of one data loop have pending at one shard. */
 final class ShardActivity {
@@ -13,7 +13,7 @@ final class ShardActivity {
   /** The ranges that are being loaded, recovered or rolled. */
   int transitionCount;
 
-  ShardActivity(EventLoop eventLoop) {
-    outageSealWindow = new SealWindow(eventLoop);
+  ShardActivity(PeerContext context) {
+    outageSealWindow = SealWindow.createOutageWindow(context);
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.replication.peer.PeerContext;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -14,7 +15,6 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.UpdateReplica;
-import io.seglog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -29,17 +29,17 @@ final class ShardCalls {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final MetadataService metadata;
-  private final EventLoop eventLoop;
+  private final PeerContext context;
   private final Map<Integer, ShardActivity> activitiesByShard = new HashMap<>();
 
-  ShardCalls(MetadataService metadata, EventLoop eventLoop) {
-    this.metadata = metadata;
-    this.eventLoop = eventLoop;
+  ShardCalls(PeerContext context) {
+    this.context = context;
+    metadata = context.loop().metadata();
   }
 
   ShardActivity getActivity(RangeId rangeId) {
     return activitiesByShard.computeIfAbsent(
-        metadata.getShardId(rangeId.getTopicId().getNameHash()), _ -> new ShardActivity(eventLoop));
+        metadata.getShardId(rangeId.getTopicId().getNameHash()), _ -> new ShardActivity(context));
   }
 
   /** Omits the ranges of unavailable shards. */

@@ -84,6 +84,14 @@ public final class InventoryAudit {
   private long auditDueNanos;
   private boolean isEarlyAuditRequested;
 
+  /**
+   * When an audit last checked the active replicas too. Gossip's suspicion is no cause for that:
+   * each link has compared its segments when it resumed.
+   */
+  private long fullAuditNanos;
+
+  private boolean isFullAuditRequested;
+
   private InventoryAudit(List<ReplicaMaintenance> loops, ShardMap shardMap) {
     this.loops = loops;
     this.shardMap = shardMap;
@@ -92,6 +100,7 @@ public final class InventoryAudit {
     eventLoop = context.environment().eventLoop();
     intervalNanos = context.settings().getValue(MaintenanceSettings.RECONCILE_INTERVAL);
     nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
+    fullAuditNanos = getNanoTime();
     mismatchCount =
         context
             .environment()
@@ -117,6 +126,7 @@ public final class InventoryAudit {
     eventLoop.execute(() -> {
       setProgress(AuditProgress.NONE);
       auditedShardIds.clear();
+      isFullAuditRequested = true;
       nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
       comparisons.clear();
       stepQueue.clear();
@@ -148,6 +158,7 @@ public final class InventoryAudit {
    */
   public void auditNow() {
     eventLoop.execute(() -> {
+      isFullAuditRequested = true;
       nextIntervalNanos = Math.min(intervalNanos, FIRST_INTERVAL_NANOS);
       if (auditTimer != null) {
         auditTimer.cancel();
@@ -180,9 +191,14 @@ public final class InventoryAudit {
       eventLoop.schedule(PAGE_DELAY_NANOS, this::startAudit);
       return;
     }
+    boolean isFull = isFullAuditRequested || getNanoTime() - fullAuditNanos >= intervalNanos / 2;
+    isFullAuditRequested = false;
+    if (isFull) {
+      fullAuditNanos = getNanoTime();
+    }
     FanOut.<LoopInventory, Map<Integer, Summary>>collectValues(
         inventories,
-        (inventory, done) -> inventory.summarizeReplicas(shardMap, eventLoop.bindCallback(done)),
+        (inventory, done) -> inventory.summarizeReplicas(shardMap, /* trustsLinks= */ !isFull, eventLoop.bindCallback(done)),
         this::compareShards);
   }
 

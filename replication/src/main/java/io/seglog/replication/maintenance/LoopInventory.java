@@ -1,5 +1,6 @@
 package io.seglog.replication.maintenance;
 
+import io.seglog.replication.ActiveReplicas;
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ShardInfo;
@@ -32,6 +33,7 @@ final class LoopInventory {
   }
 
   private final DataLoopContext context;
+  private final ActiveReplicas activeReplicas;
   private final EventLoop eventLoop;
   private final ReconciliationQueue queue;
   private final ReplicaReconciler reconciler;
@@ -40,7 +42,8 @@ final class LoopInventory {
   /** A set, so that audits cannot accumulate while long copies fill the queue. */
   private final SequencedSet<SegmentId> uncheckedIds = new LinkedHashSet<>();
 
-  LoopInventory(DataLoopContext context, ReconciliationQueue queue, ReplicaReconciler reconciler) {
+  LoopInventory(DataLoopContext context, ActiveReplicas activeReplicas, ReconciliationQueue queue, ReplicaReconciler reconciler) {
+    this.activeReplicas = activeReplicas;
     this.reconciler = reconciler;
     this.context = context;
     this.queue = queue;
@@ -59,15 +62,16 @@ final class LoopInventory {
 
   /**
    * Reports a summary by shard id, on this loop. It first checks each replica that no summary
-   * covers, because appends may be waiting for the recovery of an unsealed one.
+   * covers, because appends may be waiting for the recovery of an unsealed one. With {@code
+   * trustsLinks}, it omits the intact replicas whose link would have reported any change.
    */
-  void summarizeReplicas(ShardMap shardMap, Consumer<Map<Integer, Summary>> callback) {
+  void summarizeReplicas(ShardMap shardMap, boolean trustsLinks, Consumer<Map<Integer, Summary>> callback) {
     eventLoop.execute(() -> {
       List<StoredSegment> replicas = context.store().listSegments();
       // Segment ids sort by name hash, so the checks go to one shard at a time.
       addChecks(
           replicas.stream()
-              .filter(replica -> !isComplete(replica))
+              .filter(replica -> !isComplete(replica) && !(trustsLinks && isReplicating(replica)))
               .map(StoredSegment::getSegmentId)
               .sorted()
               .toList());
@@ -118,6 +122,10 @@ final class LoopInventory {
 
   private List<SegmentId> selectOwnedIds(List<SegmentId> segmentIds) {
     return segmentIds.stream().filter(id -> context.ownsRange(id.rangeId())).toList();
+  }
+
+  private boolean isReplicating(StoredSegment replica) {
+    return !replica.isDamaged() && activeReplicas.isReplicating(replica.getSegmentId());
   }
 
   private static boolean isComplete(StoredSegment replica) {

@@ -27,7 +27,7 @@ public final class ReplicaMaintenance {
             activeReplicas,
             checker,
             new SegmentCopier(context, activeReplicas, reader, throttle));
-    queue = new ReconciliationQueue(context.environment(), reconciler);
+    queue = new ReconciliationQueue(context.environment(), activeReplicas.getBackgroundBudget(), reconciler);
     activeReplicas.setUnresolvedReplicaListener(queue::addSegment);
     context.store().addDamageListener(segment -> queue.addSegment(segment.getSegmentId()));
     context
@@ -51,7 +51,7 @@ public final class ReplicaMaintenance {
                         request.getShardGeneration()
                             >= context.metadata().getShardGeneration(id.rangeId().getTopicId()))
                     .forEach(reconciler::deleteReplica));
-    inventory = new LoopInventory(context, queue, reconciler);
+    inventory = new LoopInventory(context, activeReplicas, queue, reconciler);
     new Scrubber(context).scheduleFirstScrub();
   }
 

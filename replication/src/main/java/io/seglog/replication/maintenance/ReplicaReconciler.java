@@ -1,5 +1,6 @@
 package io.seglog.replication.maintenance;
 
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Result;
@@ -108,6 +109,8 @@ final class ReplicaReconciler {
   /** Runs a step. The caller must not run two steps for one segment at a time. */
   void runStep(RepairOrder order, Consumer<Outcome> callback) {
     SegmentId segmentId = SegmentId.fromKey(order.getSegment());
+    BackgroundBudget budget = activeReplicas.getBackgroundBudget();
+    budget.chargeWork(BackgroundBudget.READ_COST_NANOS);
     shardRequests.<ReplicaStatus>submitRequest(
         getShardId(segmentId),
         done -> checker.checkReplica(segmentId, done),
@@ -115,6 +118,8 @@ final class ReplicaReconciler {
           if (result.isSuccess()) {
             applyStatus(segmentId, order, result.getValue(), callback);
           } else {
+            // Retries for an unavailable shard must not use the budget of the others.
+            budget.chargeWork(-BackgroundBudget.READ_COST_NANOS);
             callback.accept(Outcome.RETRY_LATER);
           }
         });
@@ -272,7 +277,7 @@ final class ReplicaReconciler {
         Result.forwardFailure(callback, _ -> submitUpdate(segmentId, update, callback)));
   }
 
-  private int getShardId(SegmentId segmentId) {
+  int getShardId(SegmentId segmentId) {
     return context.metadata().getShardId(segmentId.rangeId().getTopicId().getNameHash());
   }
 
@@ -287,6 +292,7 @@ final class ReplicaReconciler {
       SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
     Operation operation = Operation.newBuilder().setUpdateReplica(update).build();
+    activeReplicas.getBackgroundBudget().chargeWork(BackgroundBudget.UPDATE_COST_NANOS);
     shardRequests.<OperationResult>submitRequest(
         getShardId(segmentId),
         done -> context.metadata().submitOperation(operation, UPDATE_TIMEOUT_NANOS, done),

@@ -1,5 +1,6 @@
 package io.seglog.replication.peer;
 
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.membership.Member;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.replication.DataLoopContext;
@@ -17,6 +18,7 @@ public record PeerContext(
     Timeouts timeouts,
     PeerHealth health,
     PeerRequests requests,
+    BackgroundBudget budget,
     DecayingCounter recentSeals) {
   private static final int CLUSTER_SHARD_WINDOW_SIZE = 16_384;
   private static final int WORKERS_PER_FAILED_BROKER = 4;
@@ -38,6 +40,7 @@ public record PeerContext(
         new Timeouts(Ticker.convertToTicks(failureTimeoutNanos)),
         new PeerHealth(loop.membership(), loop.environment().clock()),
         new PeerRequests(loop),
+        new BackgroundBudget(loop.environment().eventLoop(), loop.environment().clock()),
         new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
   }
 

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 public final class ShardAvailability {
   private long answerCount;
   private boolean unavailable;
+  private boolean backlogged;
 
   /**
    * Returns whether the shard has answered nothing since the start of an operation that timed out.
@@ -17,6 +18,11 @@ public final class ShardAvailability {
    */
   public boolean isUnavailable() {
     return unavailable;
+  }
+
+  /** Returns whether the shard has answered during the last operation that timed out. */
+  public boolean isBacklogged() {
+    return backlogged;
   }
 
   /** Wraps the {@code callback} of an operation that starts now. */
@@ -27,7 +33,10 @@ public final class ShardAvailability {
         recordAnswer();
       } else {
         switch (result.getFailure().getCode()) {
-          case SHARD_UNAVAILABLE, TIMEOUT -> unavailable |= answerCount == initialAnswerCount;
+          case SHARD_UNAVAILABLE, TIMEOUT -> {
+            backlogged = answerCount != initialAnswerCount;
+            unavailable |= !backlogged;
+          }
           // The local router also reports these.
           case OVERLOADED, OUTCOME_UNKNOWN -> {}
           default -> recordAnswer();
