@@ -90,6 +90,7 @@ public enum MessageType {
   WRITE_TAIL(168),
   RESUME_LINK(169),
   READ_PRODUCER_CHECKPOINT(174),
+  COMPARE_SEGMENTS(175),
   ANNOUNCE_REDIRECT(177),
   FORWARD_APPEND(178),
   // 179 was SUSPEND_HEARTBEATS. Its senders continue their heartbeats when it is refused.

@@ -24,6 +24,12 @@ public interface RangeLeaders {
   void loadRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback);
 
   /**
+   * As the other overload, for a reader at {@code offset}. If that is the end of a segment that has
+   * lost its leader, the reader misses nothing, and its recovery gets no priority.
+   */
+  void loadRange(RangeId rangeId, long offset, Consumer<Result<LeaderRange>> callback);
+
+  /**
    * Returns whether accepted appends fill their memory budget. A listener then pauses the
    * connection that sent the last append, until {@link #awaitCapacity} calls back.
    */

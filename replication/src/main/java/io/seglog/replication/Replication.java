@@ -1,10 +1,13 @@
 package io.seglog.replication;
 
+import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.CompareSegmentsRequest;
+import io.seglog.protocol.message.CompareSegmentsResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeChangeNotice;
@@ -54,6 +57,7 @@ public final class Replication {
     leaders = new LeaderTable(context, followers, recoveries);
     salvager = new SealedSegmentSalvager(recoveries, new ReplicaChecker(loop, localReplicas));
     loop.rpc().registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
+    loop.rpc().registerMethod(PeerRequests.COMPARE_SEGMENTS, this::handleComparison);
     loop.rpc().registerNotice(ReplicaMethods.RANGE_CHANGE, this::handleRangeChange);
     loop.rpc()
         .registerNotice(
@@ -200,12 +204,29 @@ public final class Replication {
       var segmentId =
           new SegmentId(
               RangeId.fromKey(description.getRange()), description.getSegment().getEpoch());
-      if (!request.getBackground()
-          || !followers.hasReplica(segmentId)
-          || !followers.isRecoveryScheduled(segmentId.rangeId())) {
+      boolean ignored =
+          followers.hasReplica(segmentId)
+              && (request.getOnlyIfAbsent()
+                  || (request.getBackground()
+                      && followers.isRecoveryScheduled(segmentId.rangeId())));
+      if (!ignored) {
         recoverUnlessFollowing(segmentId);
       }
     }
+  }
+
+  private void handleComparison(RpcCall<CompareSegmentsRequest, CompareSegmentsResponse> call) {
+    var response = CompareSegmentsResponse.newBuilder();
+    for (int index = 0; index < call.getRequest().getSegmentsCount(); index++) {
+      SegmentId segmentId = SegmentId.fromKey(call.getRequest().getSegments(index));
+      // A leader that proposes a seal may be unable to reach the shard.
+      if (context.loop().ownsRange(segmentId.rangeId())
+          && !leaders.isWriting(segmentId)
+          && !followers.hasHeardLeaderRecently(segmentId)) {
+        response.addAbandonedIndexes(index);
+      }
+    }
+    call.sendResponse(response.build());
   }
 
   /** The requester may rely on gossip, so the leader's own heartbeats take precedence. */
@@ -224,9 +245,7 @@ public final class Replication {
 
     @Override
     public boolean isReplicating(SegmentId segmentId) {
-      return leaders.isWriting(segmentId)
-          || (followers.hasReplica(segmentId)
-              && followers.findFollowedRoute(segmentId.rangeId()) != null);
+      return leaders.isWriting(segmentId) || followers.isFollowing(segmentId);
     }
 
     @Override

@@ -83,6 +83,7 @@ final class SealSafetyTest extends ActiveSegmentFixture {
   void oneFenceReplyDoesNotSuffice() {
     cluster.getShard().setAccess(leader.getId(), TestShard.Access.UNREACHABLE);
     cluster.getNetwork().isolateHost("broker1");
+    first.fenceSegment(segmentId);
     cluster.runUntil(() -> first.getMetric("replication_failed_recoveries") > 0);
     assertThat(cluster.isSealed(segmentId)).isFalse();
     assertThat(leader.awaitAppend(rangeId, createBatch(1)).getValue()).isEqualTo(1);

@@ -108,7 +108,7 @@ final class TopicDeleter {
   }
 
   private void sendFences(Endpoint endpoint, List<FenceTarget> targets) {
-    var request = FenceRequest.newBuilder();
+    var request = FenceRequest.newBuilder().setClientWaits(true);
     targets.forEach(target -> request.addSegments(target.fence().segmentId.toKey()));
     context.callReplica(
         endpoint,

@@ -246,15 +246,23 @@ final class RangeCommands {
   private static OperationResult describeSealedRange(
       Topic topic, SealAndOpen request, ShardGeneration generation) {
     int rangeIndex = request.getRange().getIndex();
+    RangeState.Builder state =
+        request.hasSeal()
+            ? describeAppliedSeal(topic, rangeIndex, request.getExpectedEpoch(), generation)
+            : topic.describeRange(rangeIndex);
+    return OperationResult.newBuilder().setRange(state).build();
+  }
+
+  /** Describes a range, with the end of the segment with {@code epoch} if that is known. */
+  static RangeState.Builder describeAppliedSeal(
+      Topic topic, int rangeIndex, int epoch, ShardGeneration generation) {
     RangeState.Builder state = topic.describeRange(rangeIndex);
     Range range = topic.getRange(rangeIndex);
-    int epoch = request.getExpectedEpoch();
     // An earlier generation's segment that the chain lacks need not have been empty.
-    if (request.hasSeal()
-        && (!Generations.predatesRecovery(generation, epoch)
-            || range.findSegment(epoch).isPresent())) {
+    if (epoch < state.getEpoch()
+        && (!Generations.predatesRecovery(generation, epoch) || range.findSegment(epoch).isPresent())) {
       range.findEndOffset(epoch).ifPresent(state::setAppliedEndOffset);
     }
-    return OperationResult.newBuilder().setRange(state).build();
+    return state;
   }
 }

@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
@@ -15,7 +16,6 @@ import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.RegisterLimits;
 import io.seglog.protocol.message.ReplicaStatus;
@@ -190,7 +190,7 @@ public final class ShardState {
     Result<OperationResult.Builder> result =
         switch (operation.getKindCase()) {
           case GET_RANGE ->
-              describeRange(operation.getGetRange().getRange()).map(builder::setRange);
+              describeRange(operation.getGetRange()).map(builder::setRange);
           case LIST_SEGMENTS ->
               listSegments(operation.getListSegments()).map(builder::setSegmentPage);
           case LIST_TOPICS -> {
@@ -394,8 +394,15 @@ public final class ShardState {
     return Reply.EMPTY;
   }
 
-  private Result<RangeState> describeRange(RangeKey range) {
-    return topics.resolveTopic(range).map(topic -> topic.describeRange(range.getIndex()).build());
+  private Result<RangeState.Builder> describeRange(GetRange request) {
+    int rangeIndex = request.getRange().getIndex();
+    return topics
+        .resolveTopic(request.getRange())
+        .map(topic ->
+            request.hasSealedEpoch()
+                ? RangeCommands.describeAppliedSeal(
+                    topic, rangeIndex, request.getSealedEpoch(), getGeneration())
+                : topic.describeRange(rangeIndex));
   }
 
   private Result<SegmentPage> listSegments(ListSegments request) {

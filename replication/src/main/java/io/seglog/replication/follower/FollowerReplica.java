@@ -1,5 +1,7 @@
 package io.seglog.replication.follower;
 
+import io.seglog.replication.peer.PeerRequests.FenceReply;
+import io.seglog.replication.peer.PeerRequests;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
@@ -51,6 +53,12 @@ final class FollowerReplica {
 
   /** Set if the leader's process is gone, or both followers have lost contact with it. */
   boolean failureConfirmed;
+
+  /** The other follower's reply to a {@link LinkFence}, until a recovery uses it. */
+  PeerRequests.@Nullable FenceReply linkFenceReply;
+
+  /** When the {@link RecoverySchedule} starts the recovery regardless of its budget. */
+  long deadlineTick;
 
   /** Part of the order of {@link RecoverySchedule}, which alone may change it. */
   boolean urgent;
@@ -134,6 +142,15 @@ final class FollowerReplica {
 
   boolean isCatchingUp() {
     return catchingUp;
+  }
+
+  /** Returns whether another follower counts toward a commit, and so toward a fence. */
+  boolean hasOtherFollower() {
+    return !sole && route.getFollowerIdsCount() > 1;
+  }
+
+  int getOtherFollowerId() {
+    return route.getFollowerIds(route.getFollowerIds(0) == stream.getLocalBrokerId() ? 1 : 0);
   }
 
   int getPreferredRecovererId() {

@@ -1,5 +1,6 @@
 package io.seglog.replication.follower;
 
+import io.seglog.replication.peer.PeerRequests.FenceReply;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -124,6 +125,39 @@ public final class FollowerReplicas {
     return findReplica(segmentId) != null;
   }
 
+  /** Returns whether the leader can still write the local replica, and shows signs of life. */
+  public boolean isFollowing(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica != null && replica.isFollowing();
+  }
+
+  /** As {@link #isFollowing}, but tolerates the silence for which a leader keeps a link. */
+  public boolean hasHeardLeaderRecently(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica != null
+        && !replica.fenced
+        && replica.stream.getSilentTicks() < context.timeouts().getFollowerSilenceTicks();
+  }
+
+  /** Returns whether the local replica has had no write, and no waiting client, for a long time. */
+  public boolean isQuiet(SegmentId segmentId, long quietTicks) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica != null
+        && !replica.urgent
+        && context.ticker().getTick() - replica.lastWriteTick > quietTicks;
+  }
+
+  /** Returns, once, the other follower's reply to the fence of the whole link. */
+  public PeerRequests.@Nullable FenceReply takeLinkFenceReply(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    if (replica == null) {
+      return null;
+    }
+    PeerRequests.FenceReply reply = replica.linkFenceReply;
+    replica.linkFenceReply = null;
+    return reply;
+  }
+
   public long getPublishedCommitOffset(SegmentId segmentId) {
     FollowerReplica replica = findReplica(segmentId);
     return replica == null ? -1 : replica.getPublishedCommitOffset();
@@ -168,7 +202,13 @@ public final class FollowerReplicas {
     return replica != null && schedule.containsReplica(replica);
   }
 
-  /** Records that an append waits for the recovery of a range. */
+  /** Returns whether a reader at {@code offset} would find no record in the followed segment. */
+  public boolean isAtReplicaEnd(RangeId rangeId, long offset) {
+    FollowerReplica replica = replicasByRange.get(rangeId);
+    return replica != null && offset == replica.stored.getEndOffset();
+  }
+
+  /** Records that a client waits for the recovery of a range. */
   public void prioritizeRecovery(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
     if (replica != null) {

@@ -4,7 +4,6 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.placement.FailureDomains;
 import io.seglog.membership.placement.FailureDomains.Colocation;
-import io.seglog.replication.peer.Ticker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -13,9 +12,6 @@ import java.util.concurrent.TimeUnit;
 final class FollowerOffer {
   /** A segment that was opened around a failure stays until the cluster has settled. */
   private static final long MIN_REGROUP_AGE_NANOS = TimeUnit.SECONDS.toNanos(30);
-
-  /** A shorter outage of a follower costs no roll. */
-  private static final long MAX_HELD_TICKS = 30L * Ticker.TICKS_PER_SECOND;
 
   private final SuccessorPlanner planner;
   private final Membership membership;
@@ -55,7 +51,7 @@ final class FollowerOffer {
               && decommissionPace.isRollDue(follower, segment.getSegmentId().rangeId()))) {
         return true;
       }
-      hasFailedLink |= !segment.isLive(link) || link.getHeldTicks() >= MAX_HELD_TICKS;
+      hasFailedLink |= !segment.isLive(link) || link.isHeldTooLong();
       followerIds.add(follower.getBrokerId());
     }
     // A roll to a suspected follower would repeat in every sweep if the suspicion is right.

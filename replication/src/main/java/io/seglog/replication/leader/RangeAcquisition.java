@@ -49,7 +49,7 @@ final class RangeAcquisition {
   /**
    * Names the active segment to one of its followers if gossip suspects its leader. A leader that
    * failed just after the opening committed has not told them, and clients would wait until the
-   * shard sees that leader as dead. A follower that receives the segment ignores the request.
+   * shard sees that leader as dead. A follower that has the segment ignores the request.
    */
   static void requestRecoveryIfSuspected(LeaderContext context, RangeId rangeId, RangeState state) {
     Member leader = context.getLoop().membership().findMember(state.getLeaderId());
@@ -58,7 +58,7 @@ final class RangeAcquisition {
       context
           .peers()
           .requests()
-          .requestRecovery(segment.getReplicas(1).getBrokerId(), rangeId, segment);
+          .requestRecoveryIfAbsent(segment.getReplicas(1).getBrokerId(), rangeId, segment);
     }
   }
 
@@ -163,6 +163,7 @@ final class RangeAcquisition {
     int epoch = state.getEpoch();
     // This instance has not opened the segment, so one that names this broker has no writer.
     if (state.hasActiveSegment()
+        && (epoch == uncleanEpoch || !context.followers().isFollowing(new SegmentId(rangeId, epoch)))
         && (epoch == recoveryEpoch || context.peers().isLocalBroker(state.getLeaderId()))) {
       startAttempt(state);
     } else {

@@ -101,14 +101,14 @@ final class SealProposal {
    */
   void sendCommand() {
     if (mayBeSuperseded) {
-      context.shard().getRange(range.getRangeId(), this::onRangeRead);
+      context.shard().getAppliedSeal(segmentId, this::onRangeRead);
     } else {
       proposeSeal();
     }
   }
 
   private void onRangeRead(Result<RangeState> result) {
-    // A successor on this broker is probably this proposal's, and only a command returns its end.
+    // A successor on this broker is probably this proposal's, whose result lists complete replicas.
     if (result.isSuccess()
         && (result.getValue().getEpoch() <= segmentId.epoch()
             || context.peers().isLocalBroker(result.getValue().getLeaderId()))) {

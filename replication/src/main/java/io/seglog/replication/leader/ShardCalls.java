@@ -57,6 +57,13 @@ final class ShardCalls {
         callback);
   }
 
+  /** Reads a range, with the applied end of the segment if it is sealed. */
+  void getAppliedSeal(SegmentId segmentId, Consumer<Result<RangeState>> callback) {
+    RangeId rangeId = segmentId.rangeId();
+    var request = GetRange.newBuilder().setRange(rangeId.toKey()).setSealedEpoch(segmentId.epoch());
+    submitOperation(rangeId, Operation.newBuilder().setGetRange(request), callback);
+  }
+
   void sealAndOpen(SealAndOpen command, Consumer<Result<RangeState>> callback) {
     submitOperation(
         RangeId.fromKey(command.getRange()),

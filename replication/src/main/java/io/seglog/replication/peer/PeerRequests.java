@@ -13,6 +13,8 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.AppliedSeal;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.CompareSegmentsRequest;
+import io.seglog.protocol.message.CompareSegmentsResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -56,6 +58,12 @@ public final class PeerRequests {
       new RpcMethod<>(
           MessageType.RESUME_LINK, ResumeLinkRequest.parser(), ResumeLinkResponse.parser());
 
+  public static final RpcMethod<CompareSegmentsRequest, CompareSegmentsResponse> COMPARE_SEGMENTS =
+      new RpcMethod<>(
+          MessageType.COMPARE_SEGMENTS,
+          CompareSegmentsRequest.parser(),
+          CompareSegmentsResponse.parser());
+
   /** Sent by a follower on a replication connection, once it has a reader. */
   public static final RpcMethod<Empty, Empty> PUBLISH_OFFSETS =
       new RpcMethod<>(MessageType.PUBLISH_OFFSETS, Empty.parser(), Empty.parser());
@@ -85,6 +93,7 @@ public final class PeerRequests {
   private final RequestBatcher<AppliedSeal> seals;
   private final RequestBatcher<RangeKey> handovers;
   private final RequestBatcher<SegmentDescription> recoveries;
+  private final RequestBatcher<SegmentDescription> suspicions;
   private final Map<Endpoint, Failure> refusalsByEndpoint = new HashMap<>();
 
   PeerRequests(DataLoopContext loop) {
@@ -93,7 +102,8 @@ public final class PeerRequests {
     fences = new RequestBatcher<>(eventLoop, this::sendFences);
     seals = new RequestBatcher<>(eventLoop, this::sendSeals);
     handovers = new RequestBatcher<>(eventLoop, this::sendHandovers);
-    recoveries = new RequestBatcher<>(eventLoop, this::sendRecoveries);
+    recoveries = createRecoveryBatcher(/* onlyIfAbsent= */ false);
+    suspicions = createRecoveryBatcher(/* onlyIfAbsent= */ true);
   }
 
   /** Returns the data loop of a broker that owns {@code rangeId}, if gossip has its address. */
@@ -146,9 +156,19 @@ public final class PeerRequests {
 
   /** Asks a replica to recover a segment. Delivery is not guaranteed. */
   public void requestRecovery(int brokerId, RangeId rangeId, SegmentInfo segment) {
+    addRecovery(recoveries, brokerId, rangeId, segment);
+  }
+
+  /** As {@link #requestRecovery}, but a follower that has the segment relies on its own evidence. */
+  public void requestRecoveryIfAbsent(int brokerId, RangeId rangeId, SegmentInfo segment) {
+    addRecovery(suspicions, brokerId, rangeId, segment);
+  }
+
+  private void addRecovery(
+      RequestBatcher<SegmentDescription> batcher, int brokerId, RangeId rangeId, SegmentInfo segment) {
     Endpoint endpoint = findEndpoint(brokerId, rangeId);
     if (endpoint != null) {
-      recoveries.addItem(
+      batcher.addItem(
           endpoint,
           SegmentDescription.newBuilder().setRange(rangeId.toKey()).setSegment(segment).build());
     }
@@ -211,9 +231,14 @@ public final class PeerRequests {
         endpoint, SEAL_NOTICE, SealNotice.newBuilder().addAllHandovers(items).build(), _ -> {});
   }
 
-  private void sendRecoveries(Endpoint endpoint, List<SegmentDescription> items) {
-    var request = RecoverRequest.newBuilder().addAllSegments(items).build();
-    callPeer(endpoint, ReplicaMethods.RECOVER, request, _ -> {});
+  private RequestBatcher<SegmentDescription> createRecoveryBatcher(boolean onlyIfAbsent) {
+    return new RequestBatcher<>(
+        loop.environment().eventLoop(),
+        (endpoint, items) -> {
+          var request = RecoverRequest.newBuilder().addAllSegments(items);
+          callPeer(
+              endpoint, ReplicaMethods.RECOVER, request.setOnlyIfAbsent(onlyIfAbsent).build(), _ -> {});
+        });
   }
 
   /** Fails without a connection attempt if the endpoint has just refused one. */

@@ -62,15 +62,20 @@ public final class RangeReadService implements RangeReader {
   @Override
   public void openRange(
       RangeId rangeId, boolean followerAllowed, Consumer<Result<ReadableRange>> callback) {
+    openRange(rangeId, followerAllowed, /* offset= */ -1, callback);
+  }
+
+  private void openRange(
+      RangeId rangeId, boolean followerAllowed, long offset, Consumer<Result<ReadableRange>> callback) {
     if (!followerAllowed) {
-      leaders.loadRange(rangeId, result -> callback.accept(result.map(range -> range)));
+      leaders.loadRange(rangeId, offset, result -> callback.accept(result.map(range -> range)));
       return;
     }
     activeReplicas.openFollowedRange(
         rangeId,
         followed -> {
           if (followed == null) {
-            openRange(rangeId, /* followerAllowed= */ false, callback);
+            openRange(rangeId, /* followerAllowed= */ false, offset, callback);
           } else {
             callback.accept(Result.ofValue(followed));
           }
@@ -98,6 +103,7 @@ public final class RangeReadService implements RangeReader {
     openRange(
         rangeId,
         followerAllowed,
+        offset,
         Result.forwardFailure(
             callback,
             range -> {

@@ -1,5 +1,6 @@
 package io.seglog.replication.recovery;
 
+import java.util.ArrayList;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.state.ReplicaSet;
@@ -67,7 +68,10 @@ final class RecoveryAttempt {
     copier = new TailCopier(context, recoveries.tails, segmentId, segment.getBaseOffset());
   }
 
+  /** Sends no request if the local replica and the fence of its link make a quorum. */
   void fenceReplicas() {
+    PeerRequests.FenceReply linkReply = recoveries.followers.takeLinkFenceReply(segmentId);
+    var remoteIndexes = new ArrayList<Integer>(replicas.size());
     for (int i = 0; i < replicas.size(); i++) {
       int index = i;
       BrokerIdentity replica = replicas.get(index);
@@ -83,11 +87,19 @@ final class RecoveryAttempt {
         if (recoveries.followers.isSoleFollower(segmentId)) {
           quorum.recordSoleFollower(index);
         }
+      } else if (linkReply != null && linkReply.broker().equals(replica)) {
+        quorum.recordReply(index, linkReply);
       } else {
+        remoteIndexes.add(index);
+      }
+    }
+    if (linkReply == null || !quorum.isReached()) {
+      for (int index : remoteIndexes) {
         pendingFenceCount++;
         context
             .requests()
-            .fenceReplica(replica.getBrokerId(), segmentId, result -> onFenceResult(index, result));
+            .fenceReplica(
+                replicas.get(index).getBrokerId(), segmentId, result -> onFenceResult(index, result));
       }
     }
     checkQuorum();
