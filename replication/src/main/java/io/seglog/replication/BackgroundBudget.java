@@ -1,5 +1,6 @@
 package io.seglog.replication;
 
+import java.util.function.Supplier;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.LoopLoad;
@@ -41,12 +42,14 @@ public final class BackgroundBudget {
 
   private final EventLoop eventLoop;
   private final Clock clock;
+  private final Supplier<LoopLoad> loadSource;
   private final SequencedSet<Runnable> waitingTasks = new LinkedHashSet<>();
   private long balanceNanos;
   private long accruedAtNanos;
   private boolean turnScheduled;
 
-  public BackgroundBudget(EventLoop eventLoop, Clock clock) {
+  public BackgroundBudget(EventLoop eventLoop, Clock clock, Supplier<LoopLoad> loadSource) {
+    this.loadSource = loadSource;
     this.eventLoop = eventLoop;
     this.clock = clock;
     accruedAtNanos = clock.getNanoTime() - MAX_ACCRUAL_NANOS;
@@ -92,7 +95,7 @@ public final class BackgroundBudget {
 
   /** Returns the share of a core at which the balance has grown. */
   private double accrueBalance() {
-    LoopLoad load = eventLoop.getLoad();
+    LoopLoad load = loadSource.get();
     double share =
         Math.max(MIN_SHARE, MAX_BUSY_SHARE - load.getBusyShare())
             * (1 - Math.min(MAX_CONTENTION, load.getContention()));

@@ -96,6 +96,11 @@ public final class Replication {
     return leaders.getCommittedBytes();
   }
 
+  /** Returns the bytes of the active segments that this loop leads that have no third replica. */
+  public long getTwoCopyBytes() {
+    return leaders.getTwoCopyBytes();
+  }
+
   /** Returns the total bytes that this loop has received as a follower. */
   public long getFollowerBytes() {
     return followers.getReceivedBytes();

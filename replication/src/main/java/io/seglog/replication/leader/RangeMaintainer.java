@@ -37,6 +37,9 @@ final class RangeMaintainer {
     private int nextExpirySeconds;
     private int refreshDueSeconds = -1;
 
+    /** This range's part of the loop's total. */
+    private long twoCopyBytes;
+
     /** Whether the read of a change that the shard has announced failed. */
     private boolean changeUnread;
 
@@ -59,9 +62,24 @@ final class RangeMaintainer {
 
   private final NavigableMap<Long, Deque<ScheduledVisit>> visitsByTick = new TreeMap<>();
 
+  private long twoCopyBytes;
+
   RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
     this.context = context;
     this.sweeper = sweeper;
+    context
+        .getLoop()
+        .environment()
+        .metrics()
+        .registerGauge(
+            "replication_two_copy_bytes",
+            "Bytes of led active segments that have no third replica.",
+            this::getTwoCopyBytes);
+  }
+
+  /** Returns the bytes of active segments that had no third replica at their last visit. */
+  long getTwoCopyBytes() {
+    return twoCopyBytes;
   }
 
   /** Visits a range within a second, after its load, a write or a change of its state. */
@@ -87,6 +105,7 @@ final class RangeMaintainer {
   }
 
   void removeRange(Visit visit, boolean wasLast) {
+    setTwoCopyBytes(visit, 0);
     visit.scheduled.visit = null;
     visit.quiet = false;
     if (wasLast) {
@@ -127,9 +146,11 @@ final class RangeMaintainer {
       range.openSegmentIfIdle();
     }
     range.sampleActivity();
-    long delaySeconds =
-        range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() ? QUIET_VISIT_SECONDS : 1;
     ActiveSegment segment = range.getSegment();
+    setTwoCopyBytes(visit, segment == null ? 0 : segment.getTwoCopyBytes());
+    boolean quiet =
+        range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() && visit.twoCopyBytes == 0;
+    long delaySeconds = quiet ? QUIET_VISIT_SECONDS : 1;
     if (segment != null) {
       long dueNanos = segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos();
       long remainingNanos = dueNanos - context.getNanoTime();
@@ -142,6 +163,11 @@ final class RangeMaintainer {
     visit.quiet = delaySeconds > 1;
     scheduleVisit(visit, delaySeconds * Ticker.TICKS_PER_SECOND);
     refreshIfDue(visit);
+  }
+
+  private void setTwoCopyBytes(Visit visit, long sizeBytes) {
+    twoCopyBytes += sizeBytes - visit.twoCopyBytes;
+    visit.twoCopyBytes = sizeBytes;
   }
 
   private void scheduleVisit(Visit visit, long delayTicks) {

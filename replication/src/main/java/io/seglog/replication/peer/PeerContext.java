@@ -40,7 +40,7 @@ public record PeerContext(
         new Timeouts(Ticker.convertToTicks(failureTimeoutNanos)),
         new PeerHealth(loop.membership(), loop.environment().clock()),
         new PeerRequests(loop),
-        new BackgroundBudget(loop.environment().eventLoop(), loop.environment().clock()),
+        new BackgroundBudget(loop.environment().eventLoop(), loop.environment().clock(), loop.environment().eventLoop()::getLoad),
         new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
   }
 

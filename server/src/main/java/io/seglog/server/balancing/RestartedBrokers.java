@@ -8,14 +8,18 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Knows which brokers have just restarted. A client that has kept dialing one waits before its next
- * attempt, and would not read or write a range that the broker leads until then.
+ * Knows which brokers have just restarted, or returned from an outage. A client that has kept
+ * dialing one waits before its next attempt, and would not read or write a range that the broker
+ * leads until then.
  */
 final class RestartedBrokers {
   /** The default of librdkafka's {@code reconnect.backoff.max.ms}. */
   private static final long MAX_RECONNECT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  private record KnownProcess(long incarnation, long reachableAtNanos) {}
+  /** A returned broker first catches up, and the network that cut it off may fail again. */
+  private static final long RETURN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private record KnownProcess(long incarnation, boolean dead, long reachableAtNanos) {}
 
   private final Environment environment;
   private final Map<Integer, KnownProcess> processesByBroker = new HashMap<>();
@@ -32,13 +36,18 @@ final class RestartedBrokers {
 
   private KnownProcess recordMember(Member member) {
     long incarnation = member.identity().getIncarnation();
-    return processesByBroker.merge(
-        member.getBrokerId(),
-        new KnownProcess(incarnation, environment.clock().getNanoTime()),
-        (known, seen) ->
-            known.incarnation() == incarnation
-                ? known
-                : new KnownProcess(
-                    incarnation, seen.reachableAtNanos() + MAX_RECONNECT_DELAY_NANOS));
+    long nowNanos = environment.clock().getNanoTime();
+    KnownProcess known = processesByBroker.get(member.getBrokerId());
+    long reachableAtNanos;
+    if (known == null) {
+      reachableAtNanos = nowNanos;
+    } else if (known.incarnation() != incarnation) {
+      reachableAtNanos = nowNanos + MAX_RECONNECT_DELAY_NANOS;
+    } else {
+      reachableAtNanos = known.dead() ? nowNanos + RETURN_DELAY_NANOS : known.reachableAtNanos();
+    }
+    var process = new KnownProcess(incarnation, member.isDead(), reachableAtNanos);
+    processesByBroker.put(member.getBrokerId(), process);
+    return process;
   }
 }
