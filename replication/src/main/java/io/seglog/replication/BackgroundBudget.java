@@ -1,12 +1,12 @@
 package io.seglog.replication;
 
-import java.util.function.Supplier;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.LoopLoad;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /**
  * The CPU time that one data loop may spend on shard operations for which no client waits: a fifth

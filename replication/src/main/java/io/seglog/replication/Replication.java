@@ -1,6 +1,5 @@
 package io.seglog.replication;
 
-import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
@@ -27,6 +26,7 @@ import io.seglog.replication.recovery.SealedSegmentSalvager;
 import io.seglog.replication.recovery.ShardInventoryService;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.rpc.RpcCall;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.TimeUnit;

@@ -1,13 +1,13 @@
 package io.seglog.replication;
 
-import io.seglog.runtime.Environment;
-import io.seglog.runtime.simulated.Simulator;
-import io.seglog.runtime.LoopLoad;
-import java.time.Duration;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.LoopLoad;
+import io.seglog.runtime.simulated.Simulator;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BackgroundBudgetTest {
   private static final long GROUP_COST_NANOS = 10_000_000;

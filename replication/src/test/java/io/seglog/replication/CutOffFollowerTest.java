@@ -1,10 +1,10 @@
 package io.seglog.replication;
 
-import io.seglog.replication.testing.TestShard;
-import io.seglog.replication.testing.TestProducer;
 import static io.seglog.replication.testing.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.replication.testing.TestProducer;
+import io.seglog.replication.testing.TestShard;
 import org.junit.jupiter.api.Test;
 
 /** A follower that has lost its leader fences only once another replica agrees. */

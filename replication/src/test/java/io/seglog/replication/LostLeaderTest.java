@@ -1,15 +1,15 @@
 package io.seglog.replication;
 
-import io.seglog.protocol.RangeId;
-import io.seglog.protocol.SegmentId;
-import io.seglog.systemtests.TestCluster;
-import java.util.stream.IntStream;
-import java.time.Duration;
-import io.seglog.replication.testing.TestBatches;
-import java.util.List;
-import io.seglog.protocol.TopicId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.TopicId;
+import io.seglog.replication.testing.TestBatches;
+import io.seglog.replication.testing.TestCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 

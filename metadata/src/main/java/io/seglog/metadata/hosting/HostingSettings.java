@@ -19,7 +19,7 @@ public final class HostingSettings {
           "30s",
           "1s",
           "Time for which a shard member may be silent or have a stalled disk before another broker"
-              + " replaces it. If two voters are silent, a fifteenth of it applies.");
+              + " replaces it. If two voters are silent, one to two fifteenths of it apply.");
 
   public static final Setting<Long> REBALANCE_INTERVAL =
       Setting.ofNanos(

@@ -260,7 +260,8 @@ final class RangeCommands {
     Range range = topic.getRange(rangeIndex);
     // An earlier generation's segment that the chain lacks need not have been empty.
     if (epoch < state.getEpoch()
-        && (!Generations.predatesRecovery(generation, epoch) || range.findSegment(epoch).isPresent())) {
+        && (!Generations.predatesRecovery(generation, epoch)
+            || range.findSegment(epoch).isPresent())) {
       range.findEndOffset(epoch).ifPresent(state::setAppliedEndOffset);
     }
     return state;

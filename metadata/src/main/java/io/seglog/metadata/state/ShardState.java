@@ -1,6 +1,5 @@
 package io.seglog.metadata.state;
 
-import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
@@ -9,6 +8,7 @@ import io.seglog.protocol.message.CheckReplica;
 import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.GetRange;
 import io.seglog.protocol.message.GroupEpoch;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.ListGroupTopics;
@@ -189,8 +189,7 @@ public final class ShardState {
     var builder = OperationResult.newBuilder();
     Result<OperationResult.Builder> result =
         switch (operation.getKindCase()) {
-          case GET_RANGE ->
-              describeRange(operation.getGetRange()).map(builder::setRange);
+          case GET_RANGE -> describeRange(operation.getGetRange()).map(builder::setRange);
           case LIST_SEGMENTS ->
               listSegments(operation.getListSegments()).map(builder::setSegmentPage);
           case LIST_TOPICS -> {

@@ -1,13 +1,12 @@
 package io.seglog.replication.follower;
 
-import io.seglog.replication.peer.PeerRequests.FenceReply;
-import io.seglog.replication.peer.PeerRequests;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
+import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerSnapshots;

@@ -1,9 +1,9 @@
 package io.seglog.replication.follower;
 
 import io.seglog.replication.peer.PeerContext;
-import java.util.function.Predicate;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * Fences the replicas that still await their recovery one recovery delay after their leader failed.

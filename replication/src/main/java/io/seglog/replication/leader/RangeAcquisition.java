@@ -163,7 +163,8 @@ final class RangeAcquisition {
     int epoch = state.getEpoch();
     // This instance has not opened the segment, so one that names this broker has no writer.
     if (state.hasActiveSegment()
-        && (epoch == uncleanEpoch || !context.followers().isFollowing(new SegmentId(rangeId, epoch)))
+        && (epoch == uncleanEpoch
+            || !context.followers().isFollowing(new SegmentId(rangeId, epoch)))
         && (epoch == recoveryEpoch || context.peers().isLocalBroker(state.getLeaderId()))) {
       startAttempt(state);
     } else {

@@ -1,7 +1,7 @@
 package io.seglog.replication.leader;
 
-import io.seglog.replication.BackgroundBudget;
 import io.seglog.protocol.RangeId;
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.peer.Ticker;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -219,7 +219,9 @@ final class RangeSweeper {
         return;
       }
       DueRoll roll = dueRolls.remove();
-      if (isStillDue(roll, offer) && admitRoll(roll.range()) && roll.range().startPlannedRoll(null)) {
+      if (isStillDue(roll, offer)
+          && admitRoll(roll.range())
+          && roll.range().startPlannedRoll(null)) {
         decommissionPace.recordRollStart(roll.range(), context.getTick());
         remainingRolls--;
         lastShard = shard;
@@ -233,7 +235,8 @@ final class RangeSweeper {
   private static boolean isStillDue(DueRoll roll, FollowerOffer offer) {
     ActiveSegment segment = roll.range().getSegment();
     return !roll.isObsolete()
-        && (!roll.replacesFollowers() || (segment != null && offer.shouldReplaceFollowers(segment)));
+        && (!roll.replacesFollowers()
+            || (segment != null && offer.shouldReplaceFollowers(segment)));
   }
 
   /**

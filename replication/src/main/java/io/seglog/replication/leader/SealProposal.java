@@ -1,6 +1,5 @@
 package io.seglog.replication.leader;
 
-import io.seglog.replication.BackgroundBudget;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -12,6 +11,7 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;

@@ -1,7 +1,7 @@
 package io.seglog.replication.leader;
 
-import io.seglog.protocol.Hashes;
 import io.seglog.metadata.operation.TopicConfigs;
+import io.seglog.protocol.Hashes;
 import java.util.concurrent.TimeUnit;
 
 /** Decides at which age a led range's active segment is sealed. */

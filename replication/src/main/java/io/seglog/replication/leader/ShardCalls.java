@@ -1,6 +1,5 @@
 package io.seglog.replication.leader;
 
-import io.seglog.replication.peer.PeerContext;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -15,6 +14,7 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.UpdateReplica;
+import io.seglog.replication.peer.PeerContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -198,7 +198,9 @@ public final class InventoryAudit {
     }
     FanOut.<LoopInventory, Map<Integer, Summary>>collectValues(
         inventories,
-        (inventory, done) -> inventory.summarizeReplicas(shardMap, /* trustsLinks= */ !isFull, eventLoop.bindCallback(done)),
+        (inventory, done) ->
+            inventory.summarizeReplicas(
+                shardMap, /* trustsLinks= */ !isFull, eventLoop.bindCallback(done)),
         this::compareShards);
   }
 

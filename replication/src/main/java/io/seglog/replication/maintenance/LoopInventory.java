@@ -1,9 +1,9 @@
 package io.seglog.replication.maintenance;
 
-import io.seglog.replication.ActiveReplicas;
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.FanOut;
@@ -42,7 +42,11 @@ final class LoopInventory {
   /** A set, so that audits cannot accumulate while long copies fill the queue. */
   private final SequencedSet<SegmentId> uncheckedIds = new LinkedHashSet<>();
 
-  LoopInventory(DataLoopContext context, ActiveReplicas activeReplicas, ReconciliationQueue queue, ReplicaReconciler reconciler) {
+  LoopInventory(
+      DataLoopContext context,
+      ActiveReplicas activeReplicas,
+      ReconciliationQueue queue,
+      ReplicaReconciler reconciler) {
     this.activeReplicas = activeReplicas;
     this.reconciler = reconciler;
     this.context = context;
@@ -65,7 +69,8 @@ final class LoopInventory {
    * covers, because appends may be waiting for the recovery of an unsealed one. With {@code
    * trustsLinks}, it omits the intact replicas whose link would have reported any change.
    */
-  void summarizeReplicas(ShardMap shardMap, boolean trustsLinks, Consumer<Map<Integer, Summary>> callback) {
+  void summarizeReplicas(
+      ShardMap shardMap, boolean trustsLinks, Consumer<Map<Integer, Summary>> callback) {
     eventLoop.execute(() -> {
       List<StoredSegment> replicas = context.store().listSegments();
       // Segment ids sort by name hash, so the checks go to one shard at a time.

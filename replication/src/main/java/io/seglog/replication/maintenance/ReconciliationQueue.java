@@ -1,19 +1,20 @@
 package io.seglog.replication.maintenance;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
-import io.seglog.replication.BackgroundBudget;
 import static java.util.Objects.requireNonNull;
+
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.RepairOrder;
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.Backoff;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs reconciliation steps for each added segment, one at a time, until it is reconciled. Segments

@@ -27,7 +27,9 @@ public final class ReplicaMaintenance {
             activeReplicas,
             checker,
             new SegmentCopier(context, activeReplicas, reader, throttle));
-    queue = new ReconciliationQueue(context.environment(), activeReplicas.getBackgroundBudget(), reconciler);
+    queue =
+        new ReconciliationQueue(
+            context.environment(), activeReplicas.getBackgroundBudget(), reconciler);
     activeReplicas.setUnresolvedReplicaListener(queue::addSegment);
     context.store().addDamageListener(segment -> queue.addSegment(segment.getSegmentId()));
     context

@@ -1,6 +1,5 @@
 package io.seglog.replication.maintenance;
 
-import io.seglog.replication.BackgroundBudget;
 import io.seglog.metadata.health.ReplicaClassifier;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.Result;
@@ -13,6 +12,7 @@ import io.seglog.protocol.message.ReplicaStatus;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.replication.ActiveReplicas;
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.runtime.limits.ConcurrencyLimiter;

@@ -1,8 +1,8 @@
 package io.seglog.replication.peer;
 
-import io.seglog.replication.BackgroundBudget;
 import io.seglog.membership.Member;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.EventLoop;
@@ -40,7 +40,10 @@ public record PeerContext(
         new Timeouts(Ticker.convertToTicks(failureTimeoutNanos)),
         new PeerHealth(loop.membership(), loop.environment().clock()),
         new PeerRequests(loop),
-        new BackgroundBudget(loop.environment().eventLoop(), loop.environment().clock(), loop.environment().eventLoop()::getLoad),
+        new BackgroundBudget(
+            loop.environment().eventLoop(),
+            loop.environment().clock(),
+            loop.environment().eventLoop()::getLoad),
         new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
   }
 

@@ -159,13 +159,18 @@ public final class PeerRequests {
     addRecovery(recoveries, brokerId, rangeId, segment);
   }
 
-  /** As {@link #requestRecovery}, but a follower that has the segment relies on its own evidence. */
+  /**
+   * As {@link #requestRecovery}, but a follower that has the segment relies on its own evidence.
+   */
   public void requestRecoveryIfAbsent(int brokerId, RangeId rangeId, SegmentInfo segment) {
     addRecovery(suspicions, brokerId, rangeId, segment);
   }
 
   private void addRecovery(
-      RequestBatcher<SegmentDescription> batcher, int brokerId, RangeId rangeId, SegmentInfo segment) {
+      RequestBatcher<SegmentDescription> batcher,
+      int brokerId,
+      RangeId rangeId,
+      SegmentInfo segment) {
     Endpoint endpoint = findEndpoint(brokerId, rangeId);
     if (endpoint != null) {
       batcher.addItem(
@@ -237,7 +242,10 @@ public final class PeerRequests {
         (endpoint, items) -> {
           var request = RecoverRequest.newBuilder().addAllSegments(items);
           callPeer(
-              endpoint, ReplicaMethods.RECOVER, request.setOnlyIfAbsent(onlyIfAbsent).build(), _ -> {});
+              endpoint,
+              ReplicaMethods.RECOVER,
+              request.setOnlyIfAbsent(onlyIfAbsent).build(),
+              _ -> {});
         });
   }
 

@@ -66,7 +66,10 @@ public final class RangeReadService implements RangeReader {
   }
 
   private void openRange(
-      RangeId rangeId, boolean followerAllowed, long offset, Consumer<Result<ReadableRange>> callback) {
+      RangeId rangeId,
+      boolean followerAllowed,
+      long offset,
+      Consumer<Result<ReadableRange>> callback) {
     if (!followerAllowed) {
       leaders.loadRange(rangeId, offset, result -> callback.accept(result.map(range -> range)));
       return;

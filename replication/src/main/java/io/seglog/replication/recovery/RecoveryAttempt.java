@@ -1,6 +1,5 @@
 package io.seglog.replication.recovery;
 
-import java.util.ArrayList;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.state.ReplicaSet;
@@ -22,6 +21,7 @@ import io.seglog.replication.producer.ProducerTable;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.storage.SegmentStore;
 import io.seglog.storage.StoredSegment;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -99,7 +99,9 @@ final class RecoveryAttempt {
         context
             .requests()
             .fenceReplica(
-                replicas.get(index).getBrokerId(), segmentId, result -> onFenceResult(index, result));
+                replicas.get(index).getBrokerId(),
+                segmentId,
+                result -> onFenceResult(index, result));
       }
     }
     checkQuorum();

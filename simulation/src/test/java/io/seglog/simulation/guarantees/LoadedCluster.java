@@ -1,37 +1,37 @@
 package io.seglog.simulation.guarantees;
 
-import io.seglog.client.admin.AdminCore;
-import io.seglog.server.BrokerSettings;
-import io.seglog.client.producer.SendCallback;
-import io.seglog.client.consumer.ConsumerConfig;
-import io.seglog.runtime.simulated.SimulatedMachine;
-import io.seglog.client.producer.ProducerCore;
-import io.seglog.client.consumer.RecordHandler;
-import java.util.function.BiConsumer;
-import java.util.Random;
-import java.util.Collections;
-import io.seglog.protocol.record.RecordCursor;
-import io.seglog.client.producer.ProducerRecord;
-import io.seglog.client.common.TopicRange;
-import io.seglog.client.common.ClientContext;
-import io.seglog.client.consumer.ConsumerCore;
-import io.seglog.client.consumer.StartPosition;
-import io.seglog.client.producer.ProducerConfig;
-import java.util.LinkedHashMap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.admin.AdminCore;
+import io.seglog.client.common.ClientContext;
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.consumer.ConsumerCore;
+import io.seglog.client.consumer.RecordHandler;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.client.producer.SendCallback;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.runtime.simulated.SimulatedMachine;
+import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.storage.StorageSettings;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -47,7 +47,7 @@ final class LoadedCluster {
   private static final int CLIENT_COUNT = 3;
 
   /** Makes every range a recently written one, whose recovery cannot be postponed. */
-  static final Duration FULL_LOAD_INTERVAL = 
+  static final Duration FULL_LOAD_INTERVAL =
       Duration.ofMillis(Integer.getInteger("failover.interval.millis", 1000));
 
   /** One range, and what its producer and its consumer have seen. */
@@ -127,11 +127,7 @@ final class LoadedCluster {
       setCoreCount(coreCount);
       long startNanos = sumUsedNanos();
       fixture.runSeconds(1);
-      coreCount =
-          (double) (sumUsedNanos() - startNanos)
-              / 1e9
-              / BROKER_COUNT
-              / busyShare;
+      coreCount = (double) (sumUsedNanos() - startNanos) / 1e9 / BROKER_COUNT / busyShare;
     }
     setCoreCount(coreCount);
     return coreCount;
@@ -182,7 +178,10 @@ final class LoadedCluster {
   }
 
   private void setCoreCount(double coreCount) {
-    fixture.cluster.getBrokers().forEach(each -> each.getMachine().getCpu().setCoreCount(coreCount));
+    fixture
+        .cluster
+        .getBrokers()
+        .forEach(each -> each.getMachine().getCpu().setCoreCount(coreCount));
   }
 
   private void startClient(int clientIndex) {
@@ -190,7 +189,8 @@ final class LoadedCluster {
     var producer = new ProducerCore(client, ProducerConfig.DEFAULT);
     var consumer = new ConsumerCore(client, ConsumerConfig.DEFAULT, new VerifyingHandler());
     // Topics start in the data center of their creator.
-    var admin = new AdminCore(fixture.cluster.addClient(Duration.ofSeconds(30), "dc" + clientIndex));
+    var admin =
+        new AdminCore(fixture.cluster.addClient(Duration.ofSeconds(30), "dc" + clientIndex));
     int topicCount = BROKER_COUNT * RANGES_PER_BROKER / RANGES_PER_TOPIC;
     for (int topicIndex = clientIndex; topicIndex < topicCount; topicIndex += CLIENT_COUNT) {
       String name = topicIndex + "-events";
@@ -219,7 +219,8 @@ final class LoadedCluster {
   private final class VerifyingHandler implements RecordHandler {
     @Override
     public void onRecord(TopicRange topicRange, RecordCursor record) {
-      TrackedRange range = requireNonNull(rangesByTopic.get(topicRange.topic())).get(topicRange.index());
+      TrackedRange range =
+          requireNonNull(rangesByTopic.get(topicRange.topic())).get(topicRange.index());
       assertThat(record.getOffset()).isEqualTo(range.readCount++);
       assertThat(ByteBuffer.wrap(requireNonNull(record.copyValue())).getLong())
           .isEqualTo(record.getOffset());

@@ -466,7 +466,11 @@ class ShardRecoveryTest {
     fixture.createTopic("later", 1, SMALL_SEGMENTS);
     fixture.appendRecords("later", 1, 20);
     fixture.appendRecords(TOPIC, 2, 20);
-    majority.forEach(broker -> broker.getMachine().killProcess());
+    for (SimulatedBroker broker : majority) {
+      // The sockets would otherwise deliver these records to the minority.
+      fixture.simulator.getNetwork().resetConnections(broker.getMachine().getHostName(), 1);
+      broker.getMachine().killProcess();
+    }
     fixture.simulator.getNetwork().healPartitions();
     IntStream.range(0, 2).forEach(_ -> fixture.cluster.addBroker());
     fixture.runSeconds(20);

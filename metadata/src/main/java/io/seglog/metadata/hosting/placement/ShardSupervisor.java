@@ -30,6 +30,9 @@ public final class ShardSupervisor {
   /** Shortens the replacement delay while one more failure would end the quorum. */
   private static final int URGENT_DELAY_DIVISOR = 15;
 
+  /** The number of times, up to twice that delay, at which the shards start such replacements. */
+  private static final int STAGGER_COUNT = 16;
+
   private final Membership membership;
   private final ShardMap shardMap;
 
@@ -186,11 +189,13 @@ public final class ShardSupervisor {
    * so that a leader's own overload or cut link moves nothing.
    */
   private List<MemberId> listUrgentVoters(LedShard shard) {
+    long minDelayTicks = replacementDelayTicks / URGENT_DELAY_DIVISOR;
+    // A broker that received the logs of all its new shards at once would stall its appends.
+    long delayTicks =
+        minDelayTicks + minDelayTicks * (shard.shardId() % STAGGER_COUNT) / STAGGER_COUNT;
     List<MemberId> silentVoters =
         shard.configuration().getVotersList().stream()
-            .filter(voter ->
-                shard.leader().getUnhealthyTicks(voter)
-                    >= replacementDelayTicks / URGENT_DELAY_DIVISOR)
+            .filter(voter -> shard.leader().getUnhealthyTicks(voter) >= delayTicks)
             .filter(voter -> !shard.leader().isCaughtUp(voter) && isSuspected(voter))
             .toList();
     return silentVoters.size() > 1 ? silentVoters : List.of();
