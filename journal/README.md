@@ -44,6 +44,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Connections to shard leaders, and the stampede](shard-relays.md)
 - [Shard recovery](shard-recovery.md)
 - [Replicated registers](registers.md)
+- [Storing users, rules and quotas](stored-access-policy.md)
 - [Late changes](late-changes.md)
 - [The cost of the control loop](control-loop.md)
 - [Membership](membership.md)

@@ -1,6 +1,7 @@
 package io.seglog.cli;
 
 import io.seglog.cli.bench.BenchCommand;
+import io.seglog.cli.command.AccessCommand;
 import io.seglog.cli.command.BrokerCommand;
 import io.seglog.cli.command.ClusterCommand;
 import io.seglog.cli.command.CompletionCommand;
@@ -14,6 +15,7 @@ import io.seglog.cli.command.ShardCommand;
 import io.seglog.cli.command.TopicCommand;
 import io.seglog.cli.command.TransactionCommand;
 import io.seglog.cli.command.UsageCommand;
+import io.seglog.cli.command.UserCommand;
 import io.seglog.cli.output.Terminal;
 import java.util.List;
 import java.util.Objects;
@@ -51,6 +53,8 @@ public final class Main {
           "consume",
           "usage",
           "quota",
+          "user",
+          "access",
           "broker",
           "shard",
           "bench",
@@ -105,6 +109,8 @@ public final class Main {
       case "consume" -> new ConsumeCommand(terminal);
       case "usage" -> new UsageCommand(terminal);
       case "quota" -> new QuotaCommand(terminal);
+      case "user" -> new UserCommand(terminal);
+      case "access" -> new AccessCommand(terminal);
       case "broker" -> new BrokerCommand(terminal);
       case "shard" -> new ShardCommand(terminal);
       case "bench" -> new BenchCommand(terminal);

@@ -3,6 +3,7 @@ package io.seglog.kafka;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.kafka.access.AccessApis;
 import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.ConfigHandler;
 import io.seglog.kafka.admin.DeletionHandler;
@@ -39,6 +40,8 @@ import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.security.BrokerSecurity;
+import io.seglog.security.ClientLimiters;
+import io.seglog.security.ConnectionQuotas;
 import io.seglog.security.TopicNameCache;
 import io.seglog.security.policy.Permission;
 import java.util.LinkedHashSet;
@@ -65,6 +68,7 @@ final class KafkaAdapter {
   private final LoopAppenders appenders;
   private final ProducerDrain producerDrain;
   private final Environment environment;
+  private final ClientLimiters clientLimiters;
   private final PauseDetector pauseDetector;
   private final BooleanSupplier isolationCheck;
   private final Consumer<KafkaConnection> connectionInitializer;
@@ -106,6 +110,8 @@ final class KafkaAdapter {
     PartitionAddition.registerApi(registry, context, directory, knownRoutes);
     new TransactionQueryHandler(context, directory, knownRoutes).registerApis(registry);
     new LogDirectoryHandler(context).registerApis(registry);
+    new AccessApis(context).registerApis(registry);
+    clientLimiters = broker.access().getClientLimiters();
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
     connectionInitializer = configureSecurity(operations, metadata);
@@ -140,6 +146,7 @@ final class KafkaAdapter {
             smallProduceMemory,
             frameMemory);
     handler.setNetwork(clientNetwork);
+    handler.setQuotas(new ConnectionQuotas(clientLimiters));
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));
     handler.addCloseListener(closeListener);

@@ -37,7 +37,7 @@ public record ClusterSettings(
                     .build());
         case STORAGE_QUOTA ->
             quotaBytesByPrefix.put(setting.getName(), Long.parseLong(setting.getValue()));
-        case UNRECOGNIZED -> {}
+        case FEATURE, UNRECOGNIZED -> {}
       }
     }
     List<String> changedDefaultKeys =

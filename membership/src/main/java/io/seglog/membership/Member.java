@@ -31,6 +31,7 @@ public record Member(
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getUnconnectable() == second.getUnconnectable()
         && first.getHasCutLink() == second.getHasCutLink()
+        && first.getAccessPolicyLags() == second.getAccessPolicyLags()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
   }

@@ -25,6 +25,9 @@ public enum MessageType {
   LIST_CLUSTER_SETTINGS(31),
   CHANGE_CLUSTER_SETTINGS(32),
   READ_CLUSTER_TIME(37),
+  DESCRIBE_ACCESS(80),
+  CHANGE_ACCESS(81),
+  RESTORE_ACCESS(82),
 
   // Appends and reads.
   READ_SEGMENT(40),
@@ -52,6 +55,9 @@ public enum MessageType {
   SYNC_GOSSIP_STATE(100),
   IDENTIFY_BROKER(101),
   STORE_GOSSIP_STATE(102),
+
+  // The stored access policy.
+  FETCH_ACCESS(107),
 
   // Raft hosting.
   SHARD_MESSAGES(120),

@@ -1,9 +1,13 @@
 package io.seglog.protocol;
 
+import io.seglog.protocol.message.AccessDescription;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
+import io.seglog.protocol.message.ChangeAccessRequest;
+import io.seglog.protocol.message.ChangeAccessResponse;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ClusterSettingList;
+import io.seglog.protocol.message.DescribeAccessRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
@@ -58,6 +62,20 @@ public final class OperatorMethods {
           MessageType.CHANGE_CLUSTER_SETTINGS,
           ClusterSettingList.parser(),
           ClusterSettingList.parser());
+
+  /** Returns a page of the users, rules and client quotas, with every completed change. */
+  public static final RpcMethod<DescribeAccessRequest, AccessDescription> DESCRIBE_ACCESS =
+      new RpcMethod<>(
+          MessageType.DESCRIBE_ACCESS, DescribeAccessRequest.parser(), AccessDescription.parser());
+
+  /** Idempotent. Each change has its own result. */
+  public static final RpcMethod<ChangeAccessRequest, ChangeAccessResponse> CHANGE_ACCESS =
+      new RpcMethod<>(
+          MessageType.CHANGE_ACCESS, ChangeAccessRequest.parser(), ChangeAccessResponse.parser());
+
+  /** Idempotent. Accepts that a shard recovery has lost users, rules or quotas. */
+  public static final RpcMethod<Empty, Empty> RESTORE_ACCESS =
+      new RpcMethod<>(MessageType.RESTORE_ACCESS, Empty.parser(), Empty.parser());
 
   private OperatorMethods() {}
 }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.Environment;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,10 +35,18 @@ public final class AppendGate {
   private long bypassEndNanos;
 
   public AppendGate(Environment environment, Principal principal, Source source) {
+    this(
+        environment,
+        resumeListener -> principal.openWriteQuota(environment, () -> null, resumeListener),
+        source);
+  }
+
+  /** {@code openQuota} takes the listener for the end of a suspension. */
+  AppendGate(Environment environment, Function<Runnable, ByteQuota> openQuota, Source source) {
     this.environment = environment;
     this.source = source;
     bypassEndNanos = environment.clock().getNanoTime();
-    quota = principal.openWriteQuota(environment, this::releaseHeldFrame);
+    quota = openQuota.apply(this::releaseHeldFrame);
   }
 
   /** Returns the time for which the client should send no append. */

@@ -4,6 +4,7 @@ import com.ongres.scram.common.ScramMechanism;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Address;
+import io.seglog.security.policy.Grant;
 import io.seglog.security.policy.ScramVerifier;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -11,9 +12,14 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the credentials of one peer against the current files. */
+/** Checks the credentials of one peer against the current files and the stored policy. */
 public final class Authenticator {
+  private static final String POLICY_NOT_LOADED =
+      "the broker has not loaded the stored users and rules, so it admits only the administrators"
+          + " of access.conf";
+
   private final SecurityDirectory directory;
+  private final boolean startedWithPolicy;
   private final SecurityEvents events;
   private final Address peer;
   private final List<X509Certificate> chain;
@@ -27,21 +33,21 @@ public final class Authenticator {
     this.events = events;
     this.peer = peer;
     this.chain = chain;
+    startedWithPolicy = directory.stored().isLoaded();
   }
 
   /** Succeeds if the peer's certificate is that of a broker of this cluster. */
   public Result<Login> authenticateBroker() {
-    return checkLogin(
+    return checkCredential(
         new Login("", () -> directory.certificates().getValue().isTrustedBroker(chain)),
         "the peer has no certificate with the common name of this cluster's brokers");
   }
 
-  /** Returns whether {@code users.conf} lists the certificate that the TLS handshake verified. */
+  /** Returns whether a user has the certificate that the TLS handshake verified. */
   public boolean hasListedCertificate() {
     return !chain.isEmpty()
         && directory
-            .users()
-            .getValue()
+            .getUsers()
             .acceptsCertificate(BrokerCertificates.getCommonName(chain.getFirst()));
   }
 
@@ -53,8 +59,7 @@ public final class Authenticator {
     }
     String name = BrokerCertificates.getCommonName(chain.getFirst());
     return checkLogin(
-        new Login(
-            name, () -> directory.users().getValue().acceptsCertificate(name) && isChainTrusted()),
+        new Login(name, () -> directory.getUsers().acceptsCertificate(name) && isChainTrusted()),
         "the certificate of %s has no entry in users.conf, or is no longer trusted"
             .formatted(Failures.quoteText(name)));
   }
@@ -65,7 +70,7 @@ public final class Authenticator {
    */
   public Result<Login> authenticatePassword(String name, String password) {
     ScramVerifier matchingVerifier = null;
-    for (ScramMechanism mechanism : directory.users().getValue().getCoveringMechanisms()) {
+    for (ScramMechanism mechanism : directory.getUsers().getCoveringMechanisms()) {
       ScramVerifier verifier = getVerifier(name, mechanism);
       if (verifier.matchesPassword(password)) {
         matchingVerifier = verifier;
@@ -88,7 +93,7 @@ public final class Authenticator {
         ScramVerifier.createUnmatchable(
             mechanism, directory.gossipKeys().getValue().deriveSalt(mechanism.getName() + name));
     return Objects.requireNonNullElse(
-        directory.users().getValue().findVerifier(name, mechanism), unmatchable);
+        directory.getUsers().findVerifier(name, mechanism), unmatchable);
   }
 
   /** {@code verifier} is the one that the password matches, or null. */
@@ -100,7 +105,7 @@ public final class Authenticator {
             () ->
                 verifier != null
                     && verifier.equals(
-                        directory.users().getValue().findVerifier(name, verifier.mechanism()))),
+                        directory.getUsers().findVerifier(name, verifier.mechanism()))),
         "the user name or password is wrong");
   }
 
@@ -111,9 +116,11 @@ public final class Authenticator {
             name,
             () ->
                 isKeyListed.getAsBoolean()
-                    && !directory.rules().getValue().getGrants(name).isEmpty(),
+                    && !directory.getRules().getGrants(name).stream().allMatch(Grant::isDeny),
             expiry),
-        "access.conf has no rule for the token's principal " + name);
+        "access.conf has no rule for the token's principal "
+            + name
+            + ", and no stored rule allows anything");
   }
 
   public <T> Result<T> refusePeer(String reason) {
@@ -129,7 +136,19 @@ public final class Authenticator {
     return peer.host();
   }
 
+  /** Without the stored policy, an unknown name may be a user, and a known one may be denied. */
   private Result<Login> checkLogin(Login login, String refusalReason) {
+    String name = login.principalName();
+    if (startedWithPolicy || directory.getRules().isFileAdministrator(name)) {
+      return checkCredential(login, refusalReason);
+    }
+    // The policy may have arrived after the exchange selected a verifier.
+    return directory.stored().isLoaded() && login.validity().getAsBoolean()
+        ? Result.ofValue(login)
+        : deferPeer(POLICY_NOT_LOADED);
+  }
+
+  private Result<Login> checkCredential(Login login, String refusalReason) {
     return login.validity().getAsBoolean() ? Result.ofValue(login) : refusePeer(refusalReason);
   }
 

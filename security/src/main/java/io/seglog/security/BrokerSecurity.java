@@ -3,6 +3,7 @@ package io.seglog.security;
 import io.netty.handler.ssl.SslContext;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
@@ -17,8 +18,10 @@ import io.seglog.runtime.tls.TlsPolicy;
 import io.seglog.security.oauth.JwksCache;
 import io.seglog.security.oauth.OAuthSettings;
 import io.seglog.security.oauth.TokenVerifier;
+import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.Grant;
-import io.seglog.security.policy.TokenPrincipals;
+import io.seglog.security.policy.StoredPolicy;
+import io.seglog.security.policy.Users;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
@@ -31,11 +34,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The security state of one broker. It comes from local files and the keys of tokens, so it depends
- * on no shard.
+ * The security state of one broker. It comes from local files, the keys of tokens and the local
+ * copy of the stored policy, so a login or a check needs no shard.
  */
 public final class BrokerSecurity implements TlsPolicy {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -68,6 +73,7 @@ public final class BrokerSecurity implements TlsPolicy {
     Path path = Path.of(settings.getValue(SecuritySettings.DIRECTORY));
     directory = SecurityDirectory.readFrom(path, advertisedHost);
     events = new SecurityEvents(clock, metrics);
+    directory.stored().setChangeListener(this::applyStoredChanges);
     metrics.registerGauge(
         "security_invalid_files",
         "Security files whose latest content was refused.",
@@ -94,11 +100,11 @@ public final class BrokerSecurity implements TlsPolicy {
           createWorker.apply("security-jwks"),
           () -> {
             if (keys.pollSource()) {
-              revokeSessions(Set.of());
+              revokeSessions(Set.of(), _ -> true);
             }
           });
-      eventLoop.scheduleRepeating(EVICTION_INTERVAL_NANOS, this::evictIdleTokenPrincipals);
     }
+    eventLoop.scheduleRepeating(EVICTION_INTERVAL_NANOS, this::evictIdlePrincipals);
   }
 
   public SaslMechanisms getMechanisms() {
@@ -129,8 +135,7 @@ public final class BrokerSecurity implements TlsPolicy {
   public synchronized Principal getPrincipal(Login login) {
     idleNames.remove(login.principalName());
     return principalsByName.computeIfAbsent(
-        login.principalName(),
-        name -> new Principal(name, directory.rules().getValue(), clock, events));
+        login.principalName(), name -> new Principal(name, directory.getRules(), clock, events));
   }
 
   /** Returns the principals that have connected to this process. */
@@ -140,7 +145,34 @@ public final class BrokerSecurity implements TlsPolicy {
 
   /** See {@link io.seglog.security.policy.AccessRules#listTopicWriteGrants}. */
   public Map<String, List<Grant>> listTopicWriteGrants() {
-    return directory.rules().getValue().listTopicWriteGrants();
+    return directory.getRules().listTopicWriteGrants();
+  }
+
+  public StoredPolicy getStoredPolicy() {
+    return directory.stored();
+  }
+
+  /** See {@link io.seglog.security.policy.AccessRules#isFileAdministrator}. */
+  public boolean isFileAdministrator(String name) {
+    return directory.getRules().isFileAdministrator(name);
+  }
+
+  /** Returns what the files say about {@code name}, or about every name if it is empty. */
+  public List<AccessDocument> listFileDocuments(String name) {
+    Users users = directory.getUsers();
+    AccessRules rules = directory.getRules();
+    return (name.isEmpty()
+            ? Stream.concat(users.listFileNames(), rules.listFileNames())
+            : Stream.of(name))
+        .distinct()
+        .sorted()
+        .map(principalName -> {
+          var document = AccessDocument.newBuilder().setName(principalName).setIsFromFile(true);
+          users.addFileItems(document);
+          rules.addFileItems(document);
+          return document.build();
+        })
+        .toList();
   }
 
   public void setConnectionLimiter(ConnectionLimiter connectionLimiter) {
@@ -206,22 +238,20 @@ public final class BrokerSecurity implements TlsPolicy {
    */
   void pollFiles() {
     if (directory.pollFiles()) {
-      revokeSessions(applyRules());
+      revokeSessions(applyRules(_ -> true), _ -> true);
       events.reloads.increment();
     }
   }
 
   /**
-   * Forgets the token principals that had no connection at two calls and no login between them. No
-   * file bounds their number.
+   * Forgets the principals that had no connection at two calls and no login between them. Nothing
+   * else bounds the number of tokens and of deleted users.
    */
-  private synchronized void evictIdleTokenPrincipals() {
+  private synchronized void evictIdlePrincipals() {
     principalsByName
         .values()
         .removeIf(principal ->
-            TokenPrincipals.isTokenPrincipal(principal.getName())
-                && principal.getConnectionCount() == 0
-                && !idleNames.add(principal.getName()));
+            principal.getConnectionCount() == 0 && !idleNames.add(principal.getName()));
     idleNames.retainAll(principalsByName.keySet());
   }
 
@@ -235,21 +265,27 @@ public final class BrokerSecurity implements TlsPolicy {
             }));
   }
 
-  private void revokeSessions(Set<Principal> restrictedPrincipals) {
+  private void applyStoredChanges(Set<String> names) {
+    boolean affectsAll = names.stream().anyMatch(name -> name.endsWith(AccessRules.WILDCARD));
+    Predicate<String> isAffected = name -> !name.isEmpty() && (affectsAll || names.contains(name));
+    revokeSessions(applyRules(isAffected), isAffected);
+  }
+
+  private void revokeSessions(Set<Principal> restrictedPrincipals, Predicate<String> isAffected) {
     for (PeerSession session : sessions) {
       Principal principal = session.getPrincipal();
       if (((principal != null && restrictedPrincipals.contains(principal))
-              || !session.isLoginValid())
+              || (isAffected.test(session.getLogin().principalName()) && !session.isLoginValid()))
           && session.revokeSession()) {
         events.revokedConnections.increment();
       }
     }
   }
 
-  private synchronized Set<Principal> applyRules() {
+  private synchronized Set<Principal> applyRules(Predicate<String> isAffected) {
     var restrictedPrincipals = new HashSet<Principal>();
     for (Principal principal : principalsByName.values()) {
-      if (principal.applyRules(directory.rules().getValue())) {
+      if (isAffected.test(principal.getName()) && principal.applyRules(directory.getRules())) {
         restrictedPrincipals.add(principal);
       }
     }

@@ -22,7 +22,7 @@ public final class ByteQuota {
   private static final long MAX_DEBT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private final Environment environment;
-  private final Principal principal;
+  private final @Nullable Principal principal;
   private final Supplier<@Nullable RateLimiter> limiterSource;
   private final LongAdder transferredBytes;
   private final Runnable resumeListener;
@@ -32,7 +32,7 @@ public final class ByteQuota {
   /** Starts with the principal's current debt, so that reconnecting evades no delay. */
   ByteQuota(
       Environment environment,
-      Principal principal,
+      @Nullable Principal principal,
       Supplier<@Nullable RateLimiter> limiterSource,
       LongAdder transferredBytes,
       Runnable resumeListener) {
@@ -65,7 +65,8 @@ public final class ByteQuota {
     if (limiter == null) {
       return maxBytes;
     }
-    long shareNanos = MAX_DEBT_NANOS / Math.max(1, principal.getConnectionCount());
+    long shareNanos =
+        MAX_DEBT_NANOS / (principal == null ? 1 : Math.max(1, principal.getConnectionCount()));
     long durationNanos =
         limiter.takeTokens(0) == 0 ? Math.max(BURST_NANOS, shareNanos) : shareNanos;
     return Math.clamp(limiter.countTokens(durationNanos), 1, Math.max(1, maxBytes));
@@ -83,7 +84,9 @@ public final class ByteQuota {
     RateLimiter limiter = limiterSource.get();
     long delayNanos = limiter == null ? 0 : limiter.takeTokens(tokenCount);
     if (delayNanos > 0) {
-      principal.recordQuotaDelay();
+      if (principal != null) {
+        principal.recordQuotaDelay();
+      }
       resumeAtNanos = environment.clock().getNanoTime() + delayNanos;
       if (!suspended) {
         suspended = true;

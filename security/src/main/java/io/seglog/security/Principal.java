@@ -14,7 +14,7 @@ import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.RateLimiter;
 import io.seglog.security.policy.AccessRules;
-import io.seglog.security.policy.Grant;
+import io.seglog.security.policy.GrantIndex;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.Quota;
 import io.seglog.security.policy.ResourceKind;
@@ -24,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The current grants and quota usage of one name, shared by its connections to this broker. */
@@ -55,25 +56,22 @@ public final class Principal {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final LongAdder writtenBytes = new LongAdder();
   private final LongAdder readBytes = new LongAdder();
-  private volatile List<Grant> grants;
+  private volatile GrantIndex grants;
+  private volatile AccessRules rules;
   private volatile Limiters limiters;
 
   Principal(String name, AccessRules rules, Clock clock, SecurityEvents events) {
     this.name = name;
     this.clock = clock;
     this.events = events;
-    grants = rules.getGrants(name);
+    this.rules = rules;
+    grants = new GrantIndex(rules.getGrants(name));
     limiters = Limiters.fromQuota(rules.getQuota(name), clock);
   }
 
   /** With an empty {@code resourceName}, returns whether every resource of the kind is allowed. */
   public boolean isAllowed(Permission permission, ResourceKind kind, String resourceName) {
-    for (Grant grant : grants) {
-      if (grant.allowsAccess(permission, kind, resourceName)) {
-        return true;
-      }
-    }
-    return false;
+    return grants.isAllowed(permission, kind, resourceName);
   }
 
   /** Returns null if the access is allowed. Otherwise records the denial and returns it. */
@@ -93,8 +91,10 @@ public final class Principal {
 
   /** As {@link #checkAccess}, for the usage of all topics whose names start with {@code prefix}. */
   public @Nullable Failure checkUsageAccess(String prefix) {
-    // No name has a wildcard, so only a rule on a prefix matches.
-    Failure denial = checkAccess(Permission.DESCRIBE, ResourceKind.TOPIC, prefix + "*");
+    Failure denial =
+        grants.canDescribeTopics(prefix)
+            ? null
+            : denyAccess(Permission.DESCRIBE, "topic " + Failures.quoteText(prefix + "*"));
     return denial == null && prefix.isEmpty() ? checkClusterAccess(Permission.DESCRIBE) : denial;
   }
 
@@ -114,11 +114,32 @@ public final class Principal {
 
   /** Starts a connection's use of {@code read.rate}. {@code resumeListener} never runs inline. */
   public ByteQuota openReadQuota(Environment environment, Runnable resumeListener) {
-    return new ByteQuota(environment, this, () -> limiters.reads, readBytes, resumeListener);
+    return openReadQuota(environment, () -> null, resumeListener);
   }
 
-  ByteQuota openWriteQuota(Environment environment, Runnable resumeListener) {
-    return new ByteQuota(environment, this, () -> limiters.writes, writtenBytes, resumeListener);
+  /** A limiter from {@code override} replaces the principal's own. */
+  ByteQuota openReadQuota(
+      Environment environment, Supplier<@Nullable RateLimiter> override, Runnable resumeListener) {
+    return new ByteQuota(
+        environment,
+        this,
+        () -> selectLimiter(override.get(), limiters.reads),
+        readBytes,
+        resumeListener);
+  }
+
+  ByteQuota openWriteQuota(
+      Environment environment, Supplier<@Nullable RateLimiter> override, Runnable resumeListener) {
+    return new ByteQuota(
+        environment,
+        this,
+        () -> selectLimiter(override.get(), limiters.writes),
+        writtenBytes,
+        resumeListener);
+  }
+
+  boolean hasLimit(String scope, String quotaKey) {
+    return rules.getLimits(scope).containsKey(quotaKey);
   }
 
   int getConnectionCount() {
@@ -215,15 +236,25 @@ public final class Principal {
         "principal %s lacks the %s permission on %s".formatted(name, permission, resource));
   }
 
-  /** Adopts {@code rules}, and returns whether they remove a grant. */
-  boolean applyRules(AccessRules rules) {
-    List<Grant> previousGrants = grants;
-    grants = rules.getGrants(name);
+  /** Adopts {@code newRules}, and returns whether they remove an allow rule or add a deny rule. */
+  boolean applyRules(AccessRules newRules) {
+    var previousGrants = new HashSet<>(grants.getGrants());
+    rules = newRules;
+    grants = new GrantIndex(rules.getGrants(name));
     Quota quota = rules.getQuota(name);
     if (!quota.equals(limiters.quota)) {
       limiters = Limiters.fromQuota(quota, clock);
     }
-    return !new HashSet<>(grants).containsAll(previousGrants);
+    var currentGrants = new HashSet<>(grants.getGrants());
+    return previousGrants.stream()
+            .anyMatch(grant -> !grant.isDeny() && !currentGrants.contains(grant))
+        || currentGrants.stream()
+            .anyMatch(grant -> grant.isDeny() && !previousGrants.contains(grant));
+  }
+
+  private static @Nullable RateLimiter selectLimiter(
+      @Nullable RateLimiter preferred, @Nullable RateLimiter fallback) {
+    return preferred != null ? preferred : fallback;
   }
 
   private Failure refuseOverQuota(String quota, int retryDelayMillis) {

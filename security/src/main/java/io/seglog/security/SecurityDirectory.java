@@ -2,17 +2,19 @@ package io.seglog.security;
 
 import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.GossipKeys;
+import io.seglog.security.policy.StoredPolicy;
 import io.seglog.security.policy.Users;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** The current content of the files in {@code security.dir}. */
+/** The current content of the files in {@code security.dir}, and the stored policy. */
 record SecurityDirectory(
     WatchedFiles<BrokerCertificates> certificates,
     WatchedFiles<GossipKeys> gossipKeys,
     WatchedFiles<Users> users,
-    WatchedFiles<AccessRules> rules) {
+    WatchedFiles<AccessRules> rules,
+    StoredPolicy stored) {
 
   static SecurityDirectory readFrom(Path directory, String advertisedHost) throws IOException {
     Path authorityFile = directory.resolve("ca.pem");
@@ -26,7 +28,16 @@ record SecurityDirectory(
             () -> BrokerCertificates.readFrom(authorityFile, identityFile, advertisedHost)),
         new WatchedFiles<>(List.of(keyFile), () -> GossipKeys.readFrom(keyFile)),
         new WatchedFiles<>(List.of(userFile), () -> Users.readFrom(userFile)),
-        new WatchedFiles<>(List.of(accessFile), () -> AccessRules.readFrom(accessFile)));
+        new WatchedFiles<>(List.of(accessFile), () -> AccessRules.readFrom(accessFile)),
+        new StoredPolicy());
+  }
+
+  Users getUsers() {
+    return users.getValue().withStoredPolicy(stored);
+  }
+
+  AccessRules getRules() {
+    return rules.getValue().withStoredPolicy(stored);
   }
 
   /** Reloads what has changed, which blocks, and returns whether anything has. */

@@ -5,6 +5,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -86,6 +87,20 @@ public final class TopicAuthorizer {
     }
   }
 
+  /** New ranges need {@code alter}, and a config change needs {@code alter-configs}. */
+  public void authorizeAlteration(AlterTopic change, Consumer<Result<Empty>> callback) {
+    TopicId topicId = TopicId.fromKey(change.getTopicId());
+    boolean addsRanges = change.getRangeCount() > 0;
+    authorizeTopic(
+        addsRanges ? Permission.ALTER : Permission.ALTER_CONFIGS,
+        topicId,
+        0,
+        addsRanges && change.getConfigChangesCount() > 0
+            ? Result.<Empty, Empty>forwardFailure(
+                callback, _ -> authorizeTopic(Permission.ALTER_CONFIGS, topicId, 0, callback))
+            : callback);
+  }
+
   /** Decides on a metadata operation, except a listing. {@code callback} may run inline. */
   void authorizeOperation(Operation operation, Consumer<Result<Empty>> callback) {
     switch (operation.getKindCase()) {
@@ -103,12 +118,7 @@ public final class TopicAuthorizer {
               result ->
                   callback.accept(
                       result.hasErrorCode(ErrorCode.UNKNOWN_TOPIC) ? Result.DONE : result));
-      case ALTER_TOPIC ->
-          authorizeTopic(
-              Permission.ALTER,
-              TopicId.fromKey(operation.getAlterTopic().getTopicId()),
-              0,
-              callback);
+      case ALTER_TOPIC -> authorizeAlteration(operation.getAlterTopic(), callback);
       case TRIM_RANGE ->
           authorizeRange(Permission.DELETE, operation.getTrimRange().getRange(), callback);
       case LIST_SEGMENTS ->

@@ -81,6 +81,19 @@ class AccessControlTest {
   }
 
   @Test
+  void allOnTheClusterCreatesNoTopic() throws IOException {
+    Principal alice = createPrincipal("allow alice all cluster");
+    assertThat(alice.checkClusterAccess(Permission.ALTER_CONFIGS)).isNull();
+    assertThat(alice.isAllowed(Permission.CREATE, ResourceKind.TOPIC, "a")).isFalse();
+  }
+
+  @Test
+  void appliesADenyRuleOfAllUsersToTokens() throws IOException {
+    AccessRules rules = AccessRules.readFrom(writeFile("deny * read topic a"));
+    assertThat(rules.getGrants("oauth:alice")).singleElement().matches(Grant::isDeny);
+  }
+
+  @Test
   void separatesRulesOfTokensFromThoseOfUsers() throws IOException {
     AccessRules rules =
         AccessRules.readFrom(
@@ -107,7 +120,8 @@ class AccessControlTest {
       strings = {
         "allow oauth: read topic a",
         "allow oauth:team-* read topic a",
-        "deny alice read topic a",
+        "forbid alice read topic a",
+        "deny alice idempotent-write cluster",
         "allow alice read topic",
         "allow alice read topic a b",
         "allow alice read topic *.eu",
@@ -192,7 +206,7 @@ class AccessControlTest {
                 + "quota alice write.rate=unlimited");
     Environment environment =
         new Simulator(1).addMachine("broker").startProcess().createEnvironment("main");
-    assertThat(alice.openWriteQuota(environment, () -> {}).isLimited()).isFalse();
+    assertThat(alice.openWriteQuota(environment, () -> null, () -> {}).isLimited()).isFalse();
     ByteQuota reads = alice.openReadQuota(environment, () -> {});
     reads.chargeBytes((1 << 20) - 256);
     assertThat(reads.getDelayMillis()).isEqualTo(900);

@@ -33,6 +33,7 @@ public record Broker(
     return controlLoop.membership().isReady()
         && !controlLoop.membership().getShardMap().listShards().isEmpty()
         && controlLoop.shardHost().isCaughtUp()
+        && controlLoop.access().admitsClients()
         && getAuditProgress().coversAvailableShards();
   }
 

@@ -267,6 +267,7 @@ final class BrokerStartup {
             control.transactions(),
             control.transactionAdmin(),
             context.requestMemory(),
+            control.access(),
             context.security()),
         limiter);
   }

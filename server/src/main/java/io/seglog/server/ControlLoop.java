@@ -15,7 +15,10 @@ import io.seglog.metadata.routing.ShardRouter;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.security.store.AccessService;
+import io.seglog.server.listener.AccessHandler;
 import io.seglog.server.listener.ClientGuard;
+import io.seglog.server.listener.NativeAudit;
 import io.seglog.transactions.TransactionAdmin;
 import io.seglog.transactions.TransactionCoordinator;
 import java.io.IOException;
@@ -29,6 +32,7 @@ public record ControlLoop(
     ShardServer shardServer,
     ShardRouter router,
     RegisterClient registers,
+    AccessService access,
     TopicAdmin topicAdmin,
     GroupService groups,
     TransactionCoordinator transactions,
@@ -68,6 +72,9 @@ public record ControlLoop(
             broker.identity().getIncarnation(),
             /* loopIndex= */ 0);
     shardServer.setRegisterClient(registers);
+    var access = new AccessService(rpc, membership, registers, broker.security());
+    AccessHandler.registerMethods(rpc, access);
+    rpc.setClientCallObserver(NativeAudit::observeCall);
     var transactions = new TransactionCoordinator(rpc, registers, membership, settings);
     shardServer.setTransactionResolver(transactions.createLoopResolver(rpc, /* loopIndex= */ 0));
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
@@ -90,6 +97,7 @@ public record ControlLoop(
         shardServer,
         router,
         registers,
+        access,
         topicAdmin,
         groups,
         transactions,

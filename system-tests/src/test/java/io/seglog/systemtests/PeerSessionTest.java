@@ -9,6 +9,7 @@ import io.seglog.cli.launcher.Ports;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.AccessVersion;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -31,6 +32,7 @@ import io.seglog.runtime.tls.Certificates;
 import io.seglog.runtime.tls.TlsIdentity;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.security.TopicNameCache;
+import io.seglog.security.policy.StoredPolicy;
 import io.seglog.server.listener.NativeAuthenticator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,6 +58,8 @@ class PeerSessionTest {
   private SecurityFiles serverFiles;
   private String callerAuthority;
   private Environment caller;
+  private StoredPolicy serverPolicy;
+  private boolean loadsPolicy = true;
 
   @BeforeEach
   void createFiles(@TempDir Path callerDirectory, @TempDir Path serverDirectory)
@@ -114,6 +118,21 @@ class PeerSessionTest {
   }
 
   @Test
+  void admitsOnlyAdministratorsUntilTheStoredPolicyIsLoaded() throws IOException {
+    loadsPolicy = false;
+    serverFiles.appendLines("access.conf", "allow first alter cluster");
+    Path userCertificate = startWithTwoPrincipals();
+    assertThat(sendPing(Hello.getDefaultInstance()).join()).matches(Result::isSuccess);
+    useClientCertificate(userCertificate);
+    assertThat(sendPing(Hello.getDefaultInstance()).join())
+        .matches(result -> result.hasErrorCode(ErrorCode.OVERLOADED));
+
+    loadEmptyPolicy();
+
+    assertThat(sendPing(Hello.getDefaultInstance()).join()).matches(Result::isSuccess);
+  }
+
+  @Test
   void admitsAnotherPrincipalAfterOneHasOpenedAllConnections() throws IOException {
     Path otherCertificate = startWithTwoPrincipals();
     while (sendPing(Hello.getDefaultInstance()).join().isSuccess()) {}
@@ -154,6 +173,10 @@ class PeerSessionTest {
   }
 
   /** Calls as one principal, and returns the certificate of the other. */
+  private void loadEmptyPolicy() {
+    serverPolicy.applyDocuments(AccessVersion.getDefaultInstance(), List.of());
+  }
+
   private Path startWithTwoPrincipals() throws IOException {
     limiter = new ConnectionLimiter(32, () -> false, new Metrics());
     serverFiles.appendLines("users.conf", "first certificate\nsecond certificate");
@@ -189,6 +212,10 @@ class PeerSessionTest {
     Environment plainServer = host.createEnvironment("server");
     BrokerSecurity security = readSecurity(serverFiles, plainServer);
     security.setConnectionLimiter(limiter);
+    serverPolicy = security.getStoredPolicy();
+    if (loadsPolicy) {
+      loadEmptyPolicy();
+    }
     Environment server = security.secureEnvironment(plainServer);
     CompletableFuture.runAsync(
             () -> {

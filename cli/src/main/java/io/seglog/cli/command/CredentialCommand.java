@@ -36,12 +36,12 @@ public final class CredentialCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    terminal.printLine(Users.createEntry(name, readPassword()));
+    terminal.printLine(Users.createEntry(name, readPassword(terminal)));
     return 0;
   }
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
-  private String readPassword() throws IOException {
+  static String readPassword(Terminal terminal) throws IOException {
     Console console = System.console();
     if (console != null) {
       return new String(

@@ -101,6 +101,11 @@ final class ShardRecoveryReports {
         "Transactional ids and the outcomes of their transactions, if this is the only shard or"
             + " another shard that stores them has lost its data too. Check with `seglog"
             + " transaction list`.");
+    losses.add(
+        "Stored users, access rules and client quotas, if the cluster has fewer than three shards"
+            + " or a second shard is recovered. Running brokers write their copy back. If most have"
+            + " none, a starting broker admits only the administrators of access.conf until: seglog"
+            + " access restore --accept-data-loss");
     if (report.getUnnamedTopicCount() > 0) {
       losses.add(
           "The names and configs of %d topics, now called %s"

@@ -12,6 +12,8 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TransactionMethods;
 import io.seglog.protocol.message.AbortTransactionRequest;
+import io.seglog.protocol.message.AccessChange;
+import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ClusterSetting;
@@ -165,6 +167,24 @@ public final class Admin {
   /** Succeeds also if {@code prefix} has no quota. */
   public CompletableFuture<Void> removeStorageQuota(String prefix) {
     return changeSettings(ClusterSetting.Kind.STORAGE_QUOTA, Map.of(), Set.of(prefix))
+        .thenAccept(_ -> {});
+  }
+
+  /** Returns the users, rules and client quotas of {@code principal}, or all if it is empty. */
+  public CompletableFuture<List<AccessDocument>> describeAccess(String principal) {
+    return loop.submitOperation(callback -> getCore().describeAccess(principal, callback));
+  }
+
+  /**
+   * Changes one principal's credentials, rules and quotas atomically. False means that it had them.
+   */
+  public CompletableFuture<Boolean> changeAccess(AccessChange change) {
+    return loop.submitOperation(callback -> getCore().changeAccess(change, callback));
+  }
+
+  /** Accepts that a shard recovery has lost users, rules or quotas. */
+  public CompletableFuture<Void> restoreAccess() {
+    return loop.<Empty>submitOperation(callback -> getCore().restoreAccess(callback))
         .thenAccept(_ -> {});
   }
 

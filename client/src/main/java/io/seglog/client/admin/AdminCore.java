@@ -12,15 +12,19 @@ import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AccessChange;
+import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
+import io.seglog.protocol.message.ChangeAccessRequest;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.DescribeAccessRequest;
 import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
@@ -41,6 +45,7 @@ import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.Environment;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -205,6 +210,54 @@ public final class AdminCore {
   public <Q extends MessageLite, R extends MessageLite> void callMethod(
       RpcMethod<Q, R> method, Q request, Consumer<Result<R>> callback) {
     control.call(method, request, timeoutNanos, callback);
+  }
+
+  /** Reports the documents of {@code name}, or all if it is empty, without their secrets. */
+  public void describeAccess(String name, Consumer<Result<List<AccessDocument>>> callback) {
+    describeAccessPages(
+        DescribeAccessRequest.newBuilder().setName(name), new ArrayList<>(), callback);
+  }
+
+  private void describeAccessPages(
+      DescribeAccessRequest.Builder request,
+      List<AccessDocument> documents,
+      Consumer<Result<List<AccessDocument>>> callback) {
+    control.call(
+        OperatorMethods.DESCRIBE_ACCESS,
+        request.build(),
+        timeoutNanos,
+        Result.forwardFailure(
+            callback,
+            page -> {
+              documents.addAll(page.getDocumentsList());
+              if (page.getHasMore()) {
+                describeAccessPages(
+                    request.setAfterName(documents.getLast().getName()), documents, callback);
+              } else {
+                callback.accept(Result.ofValue(documents));
+              }
+            }));
+  }
+
+  /** Reports whether the change altered its document. */
+  public void changeAccess(AccessChange change, Consumer<Result<Boolean>> callback) {
+    control.call(
+        OperatorMethods.CHANGE_ACCESS,
+        ChangeAccessRequest.newBuilder().addChanges(change).build(),
+        timeoutNanos,
+        result ->
+            callback.accept(
+                result
+                    .map(response -> response.getResults(0))
+                    .flatMap(outcome ->
+                        outcome.hasFailure()
+                            ? Result.ofFailure(outcome.getFailure())
+                            : Result.ofValue(outcome.getChanged()))));
+  }
+
+  public void restoreAccess(Consumer<Result<Empty>> callback) {
+    control.call(
+        OperatorMethods.RESTORE_ACCESS, Empty.getDefaultInstance(), timeoutNanos, callback);
   }
 
   public void listClusterSettings(

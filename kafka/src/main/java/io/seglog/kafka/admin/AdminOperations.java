@@ -9,7 +9,6 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -178,8 +177,7 @@ public record AdminOperations(
       callback.accept(
           validationAuthorizer.checkName(Permission.CREATE, operation.getCreateTopic().getName()));
     } else {
-      validationAuthorizer.authorizeTopic(
-          Permission.ALTER, TopicId.fromKey(operation.getAlterTopic().getTopicId()), 0, callback);
+      validationAuthorizer.authorizeAlteration(operation.getAlterTopic(), callback);
     }
   }
 

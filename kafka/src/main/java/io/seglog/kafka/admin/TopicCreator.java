@@ -22,6 +22,7 @@ import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.loop.FanOut;
+import io.seglog.security.AuditLog;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
@@ -63,8 +64,8 @@ public record TopicCreator(AdminOperations operations) {
         operations.fenceHandler((fenced, call) -> new TopicCreator(fenced).createPartitions(call)));
   }
 
-  /** Tries to create a topic with the default settings, then runs {@code callback}. */
-  public void createDefaultTopic(String name, Runnable callback) {
+  /** Tries to create a topic with the default settings, and logs the outcome. */
+  public void createDefaultTopic(String name, AuditLog audit, Runnable callback) {
     var request =
         new CreatableTopic()
             .setName(name)
@@ -74,7 +75,16 @@ public record TopicCreator(AdminOperations operations) {
         request,
         new Options(/* validateOnly= */ false),
         /* suggester= */ null,
-        _ -> callback.run());
+        result -> {
+          audit.logChange(
+              "create-topic",
+              name,
+              "automatic",
+              result.errorCode() == 0
+                  ? AuditLog.SUCCESS
+                  : Errors.forCode(result.errorCode()).name());
+          callback.run();
+        });
   }
 
   private void createTopics(KafkaCall<CreateTopicsRequest> call) {

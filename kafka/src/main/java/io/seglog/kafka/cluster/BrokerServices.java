@@ -7,6 +7,7 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
+import io.seglog.security.store.AccessService;
 import io.seglog.transactions.TransactionAdmin;
 import io.seglog.transactions.TransactionCoordinator;
 import java.util.List;
@@ -30,6 +31,7 @@ public record BrokerServices(
     TransactionCoordinator transactions,
     TransactionAdmin transactionAdmin,
     MemoryBudget requestMemory,
+    AccessService access,
     @Nullable BrokerSecurity security) {
   /** Returns whether this broker reaches neither a majority of the brokers nor any shard. */
   public boolean isIsolated() {

@@ -54,7 +54,7 @@ public final class ApiRegistry {
     requireNonNull(apisByKey.get(call.getHeader().apiKey())).dispatchCall(call);
   }
 
-  ApiVersionsResponseData listVersions(Errors error, Map<ApiKeys, Integer> versionLimits) {
+  ApiVersionsResponseData listVersions(Errors error) {
     var response = new ApiVersionsResponseData().setErrorCode(error.code());
     response
         .supportedFeatures()
@@ -80,7 +80,7 @@ public final class ApiRegistry {
               new ApiVersionsResponseData.ApiVersion()
                   .setApiKey(key.id)
                   .setMinVersion(minVersion)
-                  .setMaxVersion(versionLimits.getOrDefault(key, api.maxVersion()).shortValue()));
+                  .setMaxVersion((short) api.maxVersion()));
     });
     return response;
   }
@@ -93,8 +93,6 @@ public final class ApiRegistry {
     call.getConnection()
         .setProfile(ClientProfile.fromHandshake(call.getHeader(), call.getRequest().data()));
     call.sendResponse(
-        listVersions(
-            call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST,
-            ClientProfile.getVersionLimits(call.getRequest().data())));
+        listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
   }
 }

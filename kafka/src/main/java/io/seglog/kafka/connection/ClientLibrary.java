@@ -57,11 +57,6 @@ enum ClientLibrary {
     };
   }
 
-  static boolean isKafkaPython2(ApiVersionsRequestData request) {
-    return request.clientSoftwareName().equals(KAFKA_PYTHON_NAME)
-        && request.clientSoftwareVersion().startsWith("2.");
-  }
-
   /**
    * Returns whether a request without a software name is of a KafkaJS member. No other known
    * library has its OffsetCommit version, or combines its OffsetFetch version with that of its

@@ -47,17 +47,6 @@ public final class ClientProfile {
   }
 
   /**
-   * Returns the newest versions to advertise for {@code handshake}, where the library fails on a
-   * later one. kafka-python 2.3 asks for authorized operations in those, and throws on the value
-   * that marks them as omitted.
-   */
-  static Map<ApiKeys, Integer> getVersionLimits(ApiVersionsRequestData handshake) {
-    return ClientLibrary.isKafkaPython2(handshake)
-        ? Map.of(ApiKeys.METADATA, 7, ApiKeys.DESCRIBE_GROUPS, 2)
-        : Map.of();
-  }
-
-  /**
    * Returns the connection's profile from a request on. Only group behaviors can change.
    *
    * @param versionsByApi the versions of the connection's earlier requests

@@ -9,6 +9,7 @@ import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -84,6 +85,8 @@ public final class KafkaCall<R extends AbstractRequest> {
 
   /** Encodes {@code response} now, and sends it after the responses to all earlier requests. */
   public void sendResponse(ApiMessage response) {
+    new AuthorizedOperations(connection.getAuthorizer()).addToResponse(request.data(), response);
+    connection.getAudit().logResponse(request.data(), response);
     connection.completeCall(
         slot, connection.encodeResponse(header.correlationId(), response, getVersion()));
   }
@@ -96,6 +99,7 @@ public final class KafkaCall<R extends AbstractRequest> {
   /** Fails every item of the request with the error code of {@code exception}. */
   public void sendError(ApiException exception) {
     connection.logRefusal(header, exception);
+    connection.getAudit().logRefusal(request, Errors.forException(exception));
     ApiMessage response;
     try {
       response = createErrorResponse(request, exception);

@@ -1,5 +1,6 @@
 package io.seglog.kafka.connection;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,8 @@ import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.security.AppendGate;
+import io.seglog.security.AuditLog;
+import io.seglog.security.ConnectionQuotas;
 import io.seglog.security.TopicAuthorizer;
 import java.nio.ByteBuffer;
 import java.security.cert.X509Certificate;
@@ -83,6 +86,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final SendTimeBound sendTimeBound;
   private CallGuard guard = (_, handler) -> handler.run();
   private @Nullable TopicAuthorizer authorizer;
+  private @Nullable ConnectionQuotas quotas;
+  private boolean writeQuotaLifted;
+  private final KafkaAudit audit = new KafkaAudit(this);
   private @Nullable AppendGate appendGate;
   private @Nullable Consumer<byte[]> tokenHandler;
   private Runnable finishListener = () -> {};
@@ -163,13 +169,34 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     frameGate.setPrincipal(authorizer.getPrincipal().getName());
     requestGate.setPrincipal(authorizer.getPrincipal().getName());
     connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
-    appendGate = new AppendGate(environment, authorizer.getPrincipal(), this);
+    getQuotas().setPrincipal(authorizer.getPrincipal());
+    appendGate = getQuotas().openAppendGate(environment, this);
+  }
+
+  public void setQuotas(ConnectionQuotas quotas) {
+    this.quotas = quotas;
+  }
+
+  public ConnectionQuotas getQuotas() {
+    return requireNonNull(quotas);
+  }
+
+  KafkaAudit getAudit() {
+    return audit;
+  }
+
+  public AuditLog createAuditLog() {
+    return new AuditLog(
+        authorizer == null ? null : authorizer.getPrincipal().getName(),
+        getRemoteAddress(),
+        "kafka");
   }
 
   /** Admits the connection's remaining appends without delay. Call {@link #closeOutput} too. */
   public void liftWriteQuota() {
     AppendGate gate = appendGate;
     appendGate = null;
+    writeQuotaLifted = true;
     if (gate != null) {
       gate.releaseHeldFrame();
     }
@@ -362,7 +389,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       }
     } else if (keyId == ApiKeys.API_VERSIONS.id) {
       // A newer client reads this refusal as version 0, and retries with a listed version.
-      ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION, Map.of());
+      ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION);
       completeCall(
           responses.reserveSlot(0, openReservation()),
           encodeResponse(buffer.getInt(Integer.BYTES), refusal, (short) 0));
@@ -498,6 +525,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     requestGate.recordAdmission(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE);
     profile = profile.refineByRequest(header, versionsByApi);
     sendTimeBound.recordRequest(slot, header.apiKey(), profile);
+    selectQuotas(header);
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
     try {
@@ -507,6 +535,16 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       throw e;
     }
     versionsByApi.put(header.apiKey(), header.apiVersion());
+  }
+
+  /** Without security, appends pass a gate only once their client id has a quota. */
+  private void selectQuotas(RequestHeader header) {
+    if (quotas != null) {
+      quotas.recordRequest(header.clientId());
+      if (appendGate == null && !writeQuotaLifted && quotas.hasClientWriteLimit()) {
+        appendGate = quotas.openAppendGate(environment, this);
+      }
+    }
   }
 
   private void dispatchCall(KafkaCall<AbstractRequest> call) {

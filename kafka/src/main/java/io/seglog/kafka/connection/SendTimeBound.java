@@ -60,7 +60,13 @@ public final class SendTimeBound {
    */
   static boolean isAdminChange(AbstractRequest request) {
     return switch (request.apiKey()) {
-      case DELETE_GROUPS, OFFSET_DELETE -> true;
+      case DELETE_GROUPS,
+          OFFSET_DELETE,
+          CREATE_ACLS,
+          DELETE_ACLS,
+          ALTER_USER_SCRAM_CREDENTIALS,
+          ALTER_CLIENT_QUOTAS ->
+          true;
       case OFFSET_COMMIT -> ((OffsetCommitRequest) request).data().generationIdOrMemberEpoch() < 0;
       default -> CHANGE_APIS.contains(request.apiKey());
     };

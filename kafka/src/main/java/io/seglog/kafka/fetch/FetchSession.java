@@ -8,7 +8,6 @@ import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.security.ByteQuota;
-import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,7 +43,7 @@ final class FetchSession {
   private final TopicDirectory directory;
   private final FetchHandler handler;
   private final KafkaConnection connection;
-  private final @Nullable ByteQuota quota;
+  private final ByteQuota quota;
 
   private final long sessionNumber;
   private final int maxResponseBytes;
@@ -106,13 +105,7 @@ final class FetchSession {
             this::readIfPending);
     resultTask = new CoalescedTask(context.getEventLoop(), this::readIfPending);
     lastLeadershipCheckNanos = context.getNanoTime();
-    TopicAuthorizer authorizer = connection.getAuthorizer();
-    quota =
-        authorizer == null
-            ? null
-            : authorizer
-                .getPrincipal()
-                .openReadQuota(context.getEnvironment(), advanceTask::requestRun);
+    quota = connection.getQuotas().openReadQuota(context.getEnvironment(), advanceTask::requestRun);
   }
 
   void handleFetch(KafkaCall<FetchRequest> call) {
@@ -347,7 +340,7 @@ final class FetchSession {
 
   /** Sends each loop its reads in one task. A reader answers at once with what it has in memory. */
   private void readReadyPartitions(PendingFetch pendingFetch) {
-    if (quota != null && quota.isSuspended()) {
+    if (quota.isSuspended()) {
       // A client that ignores its throttle time gets empty responses instead of timeouts.
       if (pendingFetch.isComplete()) {
         runningReaderCount = 1;

@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
@@ -110,10 +111,16 @@ final class EncodedListing {
     return copy;
   }
 
-  /** Returns a chunk's entries whose names pass {@code filter}, or without a filter all of them. */
-  Selection selectEntries(int chunkIndex, @Nullable Predicate<String> filter) {
+  /**
+   * Returns a chunk's entries whose names pass {@code filter}, or without a filter all of them.
+   * {@code operations} gives each its authorized operations.
+   */
+  Selection selectEntries(
+      int chunkIndex,
+      @Nullable Predicate<String> filter,
+      @Nullable ToIntFunction<String> operations) {
     Chunk chunk = chunks.get(chunkIndex);
-    if (filter == null) {
+    if (filter == null && operations == null) {
       return new Selection(
           chunk.entries().slice().retain(), chunk.endIndexes().readableBytes() / Integer.BYTES);
     }
@@ -123,8 +130,13 @@ final class EncodedListing {
     for (ByteBuf endIndexes = chunk.endIndexes().duplicate(); endIndexes.isReadable(); ) {
       int endIndex = endIndexes.readInt();
       ByteBuffer entry = chunk.entries().nioBuffer(startIndex, endIndex - startIndex);
-      if (filter.test(readName(entry.duplicate()))) {
+      String name = readName(entry.duplicate());
+      if (filter == null || filter.test(name)) {
         selected.writeBytes(entry);
+        if (operations != null) {
+          int trailerBytes = Integer.BYTES + (version >= FIRST_FLEXIBLE_VERSION ? 1 : 0);
+          selected.setInt(selected.writerIndex() - trailerBytes, operations.applyAsInt(name));
+        }
         topicCount++;
       }
       startIndex = endIndex;
@@ -153,7 +165,8 @@ final class EncodedListing {
   private String readName(ByteBuffer entry) {
     var reader = new ByteBufferAccessor(entry);
     reader.readShort();
-    return reader.readString(
-        version >= FIRST_FLEXIBLE_VERSION ? reader.readUnsignedVarint() - 1 : reader.readShort());
+    int length =
+        version >= FIRST_FLEXIBLE_VERSION ? reader.readUnsignedVarint() - 1 : reader.readShort();
+    return length < 0 ? "" : reader.readString(length);
   }
 }

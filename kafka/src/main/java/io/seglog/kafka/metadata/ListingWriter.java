@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.AdapterContext;
+import io.seglog.kafka.connection.AuthorizedOperations;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import java.nio.ByteBuffer;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -26,6 +28,7 @@ final class ListingWriter {
   private final KafkaCall<MetadataRequest> call;
   private final EncodedListing listing;
   private final @Nullable Predicate<String> filter;
+  private final @Nullable ToIntFunction<String> operations;
   private final CompositeByteBuf frame;
   private int topicCount;
 
@@ -39,6 +42,10 @@ final class ListingWriter {
             ? null
             : createFilter(name ->
                 authorizer.getPrincipal().isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, name));
+    operations =
+        call.getRequest().data().includeTopicAuthorizedOperations()
+            ? name -> new AuthorizedOperations(authorizer).computeBits(ResourceKind.TOPIC, name)
+            : null;
     frame = context.getEnvironment().allocator().compositeBuffer(Integer.MAX_VALUE);
   }
 
@@ -61,7 +68,7 @@ final class ListingWriter {
   /** Sends a listing that was made for this call, without a filter or a pause. */
   void sendAllEntries(MetadataResponseData response) {
     for (int chunkIndex = 0; chunkIndex < listing.getChunkCount(); chunkIndex++) {
-      addEntries(listing.selectEntries(chunkIndex, null));
+      addEntries(listing.selectEntries(chunkIndex, null, operations));
     }
     addEnvelope(response);
     call.sendFrame(frame);
@@ -77,13 +84,15 @@ final class ListingWriter {
       callback.run();
       return;
     }
-    EncodedListing.Selection selection = listing.selectEntries(chunkIndex, filter);
+    EncodedListing.Selection selection = listing.selectEntries(chunkIndex, filter, operations);
     long delayNanos = STEP_NANOS_PER_BYTE * selection.entries().readableBytes();
     addEntries(selection);
     context.getEventLoop().schedule(delayNanos, () -> addChunks(chunkIndex + 1, callback));
   }
 
   private void addEnvelope(MetadataResponseData response) {
+    new AuthorizedOperations(call.getConnection().getAuthorizer())
+        .addToResponse(call.getRequest().data(), response);
     ResponseHeader header = call.getHeader().toResponseHeader();
     ByteBuf envelope =
         Unpooled.wrappedBuffer(

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSummary;
+import io.seglog.security.AuditLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -50,12 +51,12 @@ record TopicDescriber(
         : describeError(topic, KafkaErrors.toLookupError(result.getFailure(), topic));
   }
 
-  void lookUpOrCreateTopic(TopicSelector topic, Consumer<TopicLookup> callback) {
+  void lookUpOrCreateTopic(TopicSelector topic, AuditLog audit, Consumer<TopicLookup> callback) {
     lookUpTopic(
         topic,
         lookup -> {
           if (lookup.getError() == Errors.UNKNOWN_TOPIC_OR_PARTITION) {
-            creator.createDefaultTopic(topic.name(), () -> lookUpTopic(topic, callback));
+            creator.createDefaultTopic(topic.name(), audit, () -> lookUpTopic(topic, callback));
           } else {
             callback.accept(lookup);
           }

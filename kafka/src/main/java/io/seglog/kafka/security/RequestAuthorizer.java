@@ -11,15 +11,21 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.CreateAclsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteAclsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeAclsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -28,6 +34,7 @@ import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -150,10 +157,16 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
               data.transactionalId(),
               data.groupId(),
               data.topics().stream().map(topic -> topic.name()));
-      case DescribeLogDirsRequestData _ ->
-          topics.getPrincipal().checkClusterAccess(Permission.DESCRIBE) == null
-              ? Errors.NONE
-              : Errors.CLUSTER_AUTHORIZATION_FAILED;
+      case DescribeLogDirsRequestData _,
+          DescribeAclsRequestData _,
+          DescribeUserScramCredentialsRequestData _,
+          DescribeClientQuotasRequestData _ ->
+          checkCluster(Permission.DESCRIBE);
+      case CreateAclsRequestData _,
+          DeleteAclsRequestData _,
+          AlterUserScramCredentialsRequestData _ ->
+          checkCluster(Permission.ALTER);
+      case AlterClientQuotasRequestData _ -> checkCluster(Permission.ALTER_CONFIGS);
       case JoinGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case SyncGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case HeartbeatRequestData data -> checkConsumer(data.groupId(), Stream.empty());
@@ -200,6 +213,12 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
       String transactionalId, String group, Stream<String> topicNames) {
     Errors error = checkProducer(transactionalId);
     return error == Errors.NONE ? checkConsumer(group, topicNames) : error;
+  }
+
+  private Errors checkCluster(Permission permission) {
+    return topics.getPrincipal().checkClusterAccess(permission) == null
+        ? Errors.NONE
+        : Errors.CLUSTER_AUTHORIZATION_FAILED;
   }
 
   private Errors checkConsumer(String group, Stream<String> topicNames) {

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,29 +69,6 @@ class ClientProfileTest {
 
     assertThat(profile.listsEndOnlyToReset()).isEqualTo(isKafkaJs);
     assertThat(profile.usesGateway()).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "kafka-python, 2.3.0, 7, 2",
-    "kafka-python, 3.0.0, 13, 6",
-    "librdkafka, 2.3.0, 13, 6"
-  })
-  void advertisesNoVersionWithAuthorizedOperationsToKafkaPython2(
-      String softwareName, String softwareVersion, short metadataVersion, short describeVersion) {
-    var registry = new ApiRegistry();
-    registry.registerApi(ApiKeys.METADATA, 13, AbstractRequest.class, _ -> {});
-    registry.registerApi(ApiKeys.DESCRIBE_GROUPS, 6, AbstractRequest.class, _ -> {});
-    var handshake =
-        new ApiVersionsRequestData()
-            .setClientSoftwareName(softwareName)
-            .setClientSoftwareVersion(softwareVersion);
-
-    var versions =
-        registry.listVersions(Errors.NONE, ClientProfile.getVersionLimits(handshake)).apiKeys();
-
-    assertThat(versions.find(ApiKeys.METADATA.id).maxVersion()).isEqualTo(metadataVersion);
-    assertThat(versions.find(ApiKeys.DESCRIBE_GROUPS.id).maxVersion()).isEqualTo(describeVersion);
   }
 
   @Test

@@ -45,7 +45,7 @@ class EncodedListingTest {
 
   private static List<String> readBytes(EncodedListing listing) {
     return IntStream.range(0, listing.getChunkCount())
-        .mapToObj(index -> ByteBufUtil.hexDump(listing.selectEntries(index, null).entries()))
+        .mapToObj(index -> ByteBufUtil.hexDump(listing.selectEntries(index, null, null).entries()))
         .toList();
   }
 }

@@ -81,6 +81,8 @@ public enum MemoryKind {
       "kafka_fetched_partitions",
       "Partitions in the fetch sessions of Kafka consumers.",
       HeapEstimates.FETCHED_PARTITION_BYTES),
+  ACCESS_POLICY(
+      STATE, "access_policy_bytes", "Estimated heap of the stored users, rules and quotas."),
   GROUPS(STATE, "group_memory_bytes", "Estimated heap of the coordinated groups."),
 
   REQUESTS(

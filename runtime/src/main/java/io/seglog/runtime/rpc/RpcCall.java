@@ -10,6 +10,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.limits.MemoryBudget;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A received request. The handler must answer it exactly once, now or later, on the same loop. */
 public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
@@ -20,6 +21,7 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
   private final MemoryBudget.Reservation reservation;
   private final SenderCheck.Arrival arrival;
   private boolean answered;
+  private @Nullable Consumer<MessageLite> answerListener;
 
   RpcCall(
       RpcChannel channel,
@@ -38,6 +40,11 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
 
   public RpcChannel getChannel() {
     return channel;
+  }
+
+  /** {@code listener} gets the response or the {@link Failure} before it is sent. */
+  public void setAnswerListener(Consumer<MessageLite> listener) {
+    answerListener = listener;
   }
 
   public Q getRequest() {
@@ -119,6 +126,9 @@ public final class RpcCall<Q extends MessageLite, R extends MessageLite> {
       throw new IllegalStateException("call " + header + " is answered twice");
     }
     answered = true;
+    if (answerListener != null) {
+      answerListener.accept(message);
+    }
     reservation.release();
     channel.sendAnswer(header, kind, message, answerAttachment);
   }

@@ -55,6 +55,7 @@ public final class RpcNode {
   private final Map<Endpoint, RpcChannel> pool = new LinkedHashMap<>(16, 0.75f, true);
   private final Map<Endpoint, FallbackChannel> fallbackChannels = new LinkedHashMap<>();
   private final Set<RpcChannel> openChannels = new LinkedHashSet<>();
+  private BiConsumer<MessageType, RpcCall<?, ?>> clientCallObserver = (_, _) -> {};
   private MemoryBudget requestMemory = new MemoryBudget(Long.MAX_VALUE);
 
   /** Creates a node that introduces itself with {@code localHello}, which is empty for a client. */
@@ -109,6 +110,11 @@ public final class RpcNode {
     return refusedBrokers;
   }
 
+  /** {@code observer} sees each call of a peer that is no broker, before its guard does. */
+  public void setClientCallObserver(BiConsumer<MessageType, RpcCall<?, ?>> observer) {
+    clientCallObserver = observer;
+  }
+
   public Environment getEnvironment() {
     return environment;
   }
@@ -143,6 +149,9 @@ public final class RpcNode {
                     payload,
                     reservation,
                     channel.getSenderCheck().recordRequest(method.type()));
+            if (channel.getPeerBroker() == null) {
+              clientCallObserver.accept(method.type(), call);
+            }
             if (guard == null) {
               startHandler(method.type(), call, handler);
             } else {

@@ -2,11 +2,11 @@ package io.seglog.security.policy;
 
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.AccessDocument;
 import io.seglog.runtime.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,69 +15,171 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * The grants and quotas of an access file.
+ * The rules and quotas of an access file, and optionally the stored ones.
  *
  * <pre>
- * allow PRINCIPAL PERMISSION[,PERMISSION...] ((topic | group | transactional-id) NAME[*] | cluster)
+ * (allow | deny) PRINCIPAL PERMISSION[,PERMISSION...] ((topic | group | transactional-id) NAME[*] | cluster)
  * quota PRINCIPAL KEY=VALUE...
  * </pre>
  */
 public final class AccessRules {
-  private static final String WILDCARD = "*";
+  public static final String WILDCARD = "*";
+
   private static final Pattern QUOTE_OR_SEPARATOR = Pattern.compile("[\"'`\\p{Pi}\\p{Pf},;]");
 
-  private final Map<String, List<Grant>> grantsByPrincipal = new HashMap<>();
-  private final Map<String, Map<String, Long>> limitsByPrincipal = new HashMap<>();
+  private final Map<String, List<Grant>> grantsByPrincipal;
+  private final Map<String, Map<String, Long>> limitsByPrincipal;
+  private final StoredPolicy stored;
 
-  private AccessRules() {}
+  private AccessRules(
+      Map<String, List<Grant>> grantsByPrincipal,
+      Map<String, Map<String, Long>> limitsByPrincipal,
+      StoredPolicy stored) {
+    this.grantsByPrincipal = grantsByPrincipal;
+    this.limitsByPrincipal = limitsByPrincipal;
+    this.stored = stored;
+  }
 
   public static AccessRules readFrom(Path file) throws IOException {
-    var rules = new AccessRules();
+    var rules = new AccessRules(new HashMap<>(), new HashMap<>(), new StoredPolicy());
     PolicyFile.readLines(file, rules::parseLine);
+    rules.grantsByPrincipal.replaceAll(
+        (_, grants) -> grants.stream().flatMap(AccessRules::restrictClusterRule).toList());
     return rules;
   }
 
-  /** A token gets no grant of {@code *}, which stands for the principals of the user file. */
+  /** Parses one {@code allow} or {@code deny} line. */
+  public static List<Grant> parseRule(List<String> words) {
+    var rules = new AccessRules(new HashMap<>(), new HashMap<>(), new StoredPolicy());
+    rules.parseLine(words);
+    return rules.grantsByPrincipal.getOrDefault(words.get(1), List.of());
+  }
+
+  /** Returns the names whose limits apply to {@code principal}, the most specific one first. */
+  public static List<String> listQuotaScopes(String principal) {
+    return Stream.of(principal, getWildcard(principal), WILDCARD).distinct().toList();
+  }
+
+  /** Returns a view that also has the current rules and quotas of {@code policy}. */
+  public AccessRules withStoredPolicy(StoredPolicy policy) {
+    return new AccessRules(grantsByPrincipal, limitsByPrincipal, policy);
+  }
+
+  /**
+   * A token gets only the deny rules of {@code *}, which otherwise stands for the users. No stored
+   * rule denies anything to an {@linkplain #isFileAdministrator administrator of the file}.
+   */
   public List<Grant> getGrants(String principal) {
-    return Stream.of(principal, getWildcard(principal))
-        .flatMap(name -> grantsByPrincipal.getOrDefault(name, List.of()).stream())
+    boolean isAdministrator = isFileAdministrator(principal);
+    return stored.getDocuments(listQuotaScopes(principal)).stream()
+        .flatMap(document ->
+            selectGrants(
+                principal,
+                document.getName(),
+                document.getRulesList().stream()
+                    .filter(rule -> !isAdministrator || !rule.getIsDeny())
+                    .map(Grant::fromRule)))
         .toList();
   }
 
-  /** Returns the write grants on topics of each principal that a rule names. */
+  /** Returns whether the file alone lets {@code principal} alter the cluster. */
+  public boolean isFileAdministrator(String principal) {
+    return new GrantIndex(
+            listQuotaScopes(principal).stream()
+                .flatMap(scope -> selectGrants(principal, scope, Stream.empty()))
+                .filter(grant -> grant.kind() == ResourceKind.CLUSTER)
+                .toList())
+        .isAllowed(Permission.ALTER, ResourceKind.CLUSTER, "");
+  }
+
+  /** Returns the rules that allow writes to topics, for each principal that a rule names. */
   public Map<String, List<Grant>> listTopicWriteGrants() {
     var writeGrantsByPrincipal = new HashMap<String, List<Grant>>();
-    grantsByPrincipal.forEach((principal, grants) ->
-        writeGrantsByPrincipal.put(
-            principal,
-            grants.stream()
-                .filter(grant ->
-                    grant.permission() == Permission.WRITE && grant.kind() == ResourceKind.TOPIC)
-                .distinct()
-                .toList()));
-    writeGrantsByPrincipal.remove(WILDCARD);
-    writeGrantsByPrincipal.remove(TokenPrincipals.WILDCARD);
+    Stream.concat(
+            grantsByPrincipal.keySet().stream(),
+            stored.listDocuments().stream()
+                .filter(document -> document.getRulesCount() > 0)
+                .map(AccessDocument::getName))
+        .filter(principal -> !principal.endsWith(WILDCARD))
+        .forEach(principal ->
+            writeGrantsByPrincipal.put(
+                principal,
+                selectGrants(
+                        principal,
+                        principal,
+                        stored.getDocument(principal).getRulesList().stream().map(Grant::fromRule))
+                    .filter(grant ->
+                        !grant.isDeny()
+                            && grant.kind() == ResourceKind.TOPIC
+                            && (grant.permission() == Permission.WRITE
+                                || grant.permission() == Permission.ALL))
+                    .map(grant ->
+                        new Grant(
+                            Permission.WRITE, grant.kind(), grant.name(), grant.isPrefix(), false))
+                    .distinct()
+                    .toList()));
     return writeGrantsByPrincipal;
   }
 
   /** The limits of {@code *} also apply to a token, unless a more specific line replaces them. */
   public Quota getQuota(String principal) {
-    var limitsByKey = new HashMap<>(limitsByPrincipal.getOrDefault(WILDCARD, Map.of()));
-    limitsByKey.putAll(limitsByPrincipal.getOrDefault(getWildcard(principal), Map.of()));
-    limitsByKey.putAll(limitsByPrincipal.getOrDefault(principal, Map.of()));
+    var limitsByKey = new HashMap<String, Long>();
+    listQuotaScopes(principal).reversed().forEach(scope -> limitsByKey.putAll(getLimits(scope)));
     return Quota.fromLimits(limitsByKey);
   }
 
+  /** Returns the limits that name exactly {@code scope}. A stored one overrides the file's. */
+  public Map<String, Long> getLimits(String scope) {
+    var limitsByKey = new HashMap<>(limitsByPrincipal.getOrDefault(scope, Map.of()));
+    stored.getDocument(scope).getLimitsList().stream()
+        .filter(limit -> limit.getClientId().isEmpty())
+        .forEach(limit -> limitsByKey.put(limit.getKey(), limit.getValue()));
+    return limitsByKey;
+  }
+
+  public Stream<String> listFileNames() {
+    return Stream.concat(grantsByPrincipal.keySet().stream(), limitsByPrincipal.keySet().stream());
+  }
+
+  /** Adds the file's rules and limits of the name of {@code document}. */
+  public void addFileItems(AccessDocument.Builder document) {
+    grantsByPrincipal
+        .getOrDefault(document.getName(), List.of())
+        .forEach(grant -> document.addRules(grant.toRule()));
+    limitsByPrincipal
+        .getOrDefault(document.getName(), Map.of())
+        .forEach((key, value) -> document.addLimitsBuilder().setKey(key).setValue(value));
+  }
+
+  /** In a file, {@code all cluster} keeps the meaning of release 0.3, and creates no topic. */
+  private static Stream<Grant> restrictClusterRule(Grant grant) {
+    return grant.kind() == ResourceKind.CLUSTER
+            && grant.permission() == Permission.ALL
+            && !grant.isDeny()
+        ? Stream.of(Permission.DESCRIBE, Permission.ALTER)
+            .map(permission -> new Grant(permission, grant.kind(), "", true, false))
+        : Stream.of(grant);
+  }
+
+  private Stream<Grant> selectGrants(String principal, String scope, Stream<Grant> storedGrants) {
+    boolean inheritsAllowRules = scope.equals(principal) || scope.equals(getWildcard(principal));
+    return Stream.concat(grantsByPrincipal.getOrDefault(scope, List.of()).stream(), storedGrants)
+        .filter(grant -> inheritsAllowRules || grant.isDeny());
+  }
+
   private void parseLine(List<String> words) {
-    boolean isGrant = words.getFirst().equalsIgnoreCase("allow") && words.size() >= 4;
+    boolean isDeny = words.getFirst().equalsIgnoreCase("deny");
+    boolean isGrant = (isDeny || words.getFirst().equalsIgnoreCase("allow")) && words.size() >= 4;
     if (!isGrant && !(words.getFirst().equalsIgnoreCase("quota") && words.size() >= 3)) {
       throw new IllegalArgumentException(
-          "expected \"allow PRINCIPAL PERMISSIONS RESOURCE\" or \"quota PRINCIPAL KEY=VALUE...\"");
+          "expected \"allow|deny PRINCIPAL PERMISSIONS RESOURCE\" or \"quota PRINCIPAL"
+              + " KEY=VALUE...\"");
     }
     String principal = parsePrincipal(words.get(1));
     if (isGrant) {
       addGrants(
           principal,
+          isDeny,
           words.get(2),
           parseKeyword(words.get(3), List.of(ResourceKind.values())),
           words.subList(4, words.size()));
@@ -90,7 +192,7 @@ public final class AccessRules {
     return TokenPrincipals.isTokenPrincipal(principal) ? TokenPrincipals.WILDCARD : WILDCARD;
   }
 
-  private static String parsePrincipal(String word) {
+  static String parsePrincipal(String word) {
     if (word.equals(getWildcard(word))) {
       return word;
     }
@@ -105,7 +207,11 @@ public final class AccessRules {
   }
 
   private void addGrants(
-      String principal, String permissionList, ResourceKind kind, List<String> names) {
+      String principal,
+      boolean isDeny,
+      String permissionList,
+      ResourceKind kind,
+      List<String> names) {
     if (names.size() != (kind == ResourceKind.CLUSTER ? 0 : 1)) {
       throw new IllegalArgumentException(
           "a rule must end with \"topic NAME\", \"group NAME\", \"transactional-id NAME\" or"
@@ -127,16 +233,11 @@ public final class AccessRules {
           "%s is neither a %s name nor a prefix followed by *"
               .formatted(Failures.quoteText(pattern), kind));
     }
-    List<Permission> permissions =
-        permissionList.equalsIgnoreCase("all")
-            ? kind.listPermissions()
-            : Arrays.stream(permissionList.split(",", -1))
-                .map(word -> parseKeyword(word, kind.listPermissions()))
-                .toList();
-    for (Permission permission : permissions) {
-      grantsByPrincipal
-          .computeIfAbsent(principal, _ -> new ArrayList<>())
-          .add(new Grant(permission, kind, name, isPrefix));
+    for (String word : permissionList.split(",", -1)) {
+      var grant =
+          new Grant(parseKeyword(word, kind.listPermissions()), kind, name, isPrefix, isDeny);
+      grant.requireEffect();
+      grantsByPrincipal.computeIfAbsent(principal, _ -> new ArrayList<>()).add(grant);
     }
   }
 

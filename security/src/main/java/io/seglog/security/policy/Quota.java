@@ -10,10 +10,10 @@ public record Quota(
     long writeByteRate, long readByteRate, long connectionCount, long creationRate) {
   public static final long UNLIMITED = Long.MAX_VALUE;
 
-  private static final String WRITE_RATE = "write.rate";
-  private static final String READ_RATE = "read.rate";
-  private static final String CONNECTIONS = "connections";
-  private static final String CREATE_RATE = "create.rate";
+  public static final String WRITE_RATE = "write.rate";
+  public static final String READ_RATE = "read.rate";
+  public static final String CONNECTIONS = "connections";
+  public static final String CREATE_RATE = "create.rate";
 
   static Quota fromLimits(Map<String, Long> limitsByKey) {
     return new Quota(
@@ -23,7 +23,7 @@ public record Quota(
         limitsByKey.getOrDefault(CREATE_RATE, UNLIMITED));
   }
 
-  static long parseLimit(String key, String text) {
+  public static long parseLimit(String key, String text) {
     Setting<? extends Number> setting =
         switch (key) {
           case WRITE_RATE, READ_RATE -> Setting.ofBytes(key, "", "16KiB", "Bytes per second.");

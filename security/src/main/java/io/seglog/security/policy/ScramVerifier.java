@@ -3,6 +3,7 @@ package io.seglog.security.policy;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.seglog.protocol.message.AccessCredential;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Base64;
@@ -16,6 +17,7 @@ public record ScramVerifier(
     ScramMechanism mechanism, int iterationCount, String salt, String storedKey, String serverKey) {
   public static final List<String> MECHANISM_NAMES = List.of("SCRAM-SHA-256", "SCRAM-SHA-512");
   static final int SALT_BYTES = 16;
+  private static final int MAX_SALT_BYTES = 256;
 
   /** The default of Kafka. A client repeats the iterations for each connection. */
   private static final int ITERATION_COUNT = 4096;
@@ -28,6 +30,26 @@ public record ScramVerifier(
     String key = encodeBytes(new byte[getKeySizeBytes(mechanism)]);
     return new ScramVerifier(
         mechanism, ITERATION_COUNT, encodeBytes(Arrays.copyOf(saltSource, SALT_BYTES)), key, key);
+  }
+
+  /** Derives the keys from what Kafka's admin clients send, which is as secret as a password. */
+  public static ScramVerifier fromSaltedPassword(
+      String mechanismName, int iterationCount, byte[] salt, byte[] saltedPassword) {
+    ScramMechanism mechanism = ScramMechanism.byName(mechanismName);
+    int keySizeBytes = getKeySizeBytes(mechanism);
+    if (salt.length == 0 || salt.length > MAX_SALT_BYTES || saltedPassword.length != keySizeBytes) {
+      throw new IllegalArgumentException(
+          "the salt has %d bytes and the salted password %d; expected 1 to %d, and %d"
+              .formatted(salt.length, saltedPassword.length, MAX_SALT_BYTES, keySizeBytes));
+    }
+    return deriveKeys(mechanism, iterationCount, salt, saltedPassword);
+  }
+
+  public AccessCredential toCredential() {
+    return AccessCredential.newBuilder()
+        .setMechanism(mechanism.getName())
+        .setVerifier(formatVerifier())
+        .build();
   }
 
   public boolean matchesPassword(String password) {
@@ -118,6 +140,11 @@ public record ScramVerifier(
             password.toCharArray(),
             salt,
             iterationCount);
+    return deriveKeys(mechanism, iterationCount, salt, saltedPassword);
+  }
+
+  private static ScramVerifier deriveKeys(
+      ScramMechanism mechanism, int iterationCount, byte[] salt, byte[] saltedPassword) {
     return new ScramVerifier(
         mechanism,
         iterationCount,

@@ -2,6 +2,8 @@ package io.seglog.security.policy;
 
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
+import io.seglog.protocol.message.AccessCredential;
+import io.seglog.protocol.message.AccessDocument;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,7 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,45 +25,102 @@ import org.jspecify.annotations.Nullable;
  * both.
  */
 public final class Users {
-  private static final String CERTIFICATE = "certificate";
+  public static final String CERTIFICATE = "certificate";
 
-  private final Map<String, Map<ScramMechanism, ScramVerifier>> verifiersByName = new HashMap<>();
-  private final Set<String> certificateNames = new HashSet<>();
-  private final Set<ScramMechanism> coveringMechanisms = EnumSet.of(ScramMechanism.SCRAM_SHA_256);
+  private final Map<String, Map<ScramMechanism, ScramVerifier>> verifiersByName;
+  private final Set<String> certificateNames;
+  private final Set<ScramMechanism> coveringMechanisms;
+  private final StoredPolicy stored;
 
-  private Users() {}
+  private Users(
+      Map<String, Map<ScramMechanism, ScramVerifier>> verifiersByName,
+      Set<String> certificateNames,
+      Set<ScramMechanism> coveringMechanisms,
+      StoredPolicy stored) {
+    this.verifiersByName = verifiersByName;
+    this.certificateNames = certificateNames;
+    this.coveringMechanisms = coveringMechanisms;
+    this.stored = stored;
+  }
 
   public static Users readFrom(Path file) throws IOException {
-    var users = new Users();
+    var users =
+        new Users(
+            new HashMap<>(),
+            new HashSet<>(),
+            EnumSet.of(ScramMechanism.SCRAM_SHA_256),
+            new StoredPolicy());
     PolicyFile.readLines(file, users::parseLine);
     return users;
   }
 
+  /** Returns a view that also has the users of {@code policy} that the file does not list. */
+  public Users withStoredPolicy(StoredPolicy policy) {
+    return new Users(verifiersByName, certificateNames, coveringMechanisms, policy);
+  }
+
   /** Returns the line that lets {@code name} authenticate with {@code password}. */
   public static String createEntry(String name, String password) {
+    return PolicyFile.parsePrincipal(name)
+        + createCredentials(password).stream()
+            .map(credential -> " " + credential.getVerifier())
+            .collect(Collectors.joining());
+  }
+
+  /** Returns a credential of each SCRAM mechanism. */
+  public static List<AccessCredential> createCredentials(String password) {
     var random = new SecureRandom();
-    var line = new StringBuilder(PolicyFile.parsePrincipal(name));
-    for (String mechanismName : ScramVerifier.MECHANISM_NAMES) {
-      byte[] salt = ScramFunctions.salt(ScramVerifier.SALT_BYTES, random);
-      line.append(' ')
-          .append(
-              ScramVerifier.fromPassword(ScramMechanism.byName(mechanismName), salt, password)
-                  .formatVerifier());
-    }
-    return line.toString();
+    return ScramVerifier.MECHANISM_NAMES.stream()
+        .map(name ->
+            ScramVerifier.fromPassword(
+                    ScramMechanism.byName(name),
+                    ScramFunctions.salt(ScramVerifier.SALT_BYTES, random),
+                    password)
+                .toCredential())
+        .toList();
   }
 
   public @Nullable ScramVerifier findVerifier(String name, ScramMechanism mechanism) {
-    return verifiersByName.getOrDefault(name, Map.of()).get(mechanism);
+    Map<ScramMechanism, ScramVerifier> fileVerifiers = verifiersByName.get(name);
+    return fileVerifiers != null
+        ? fileVerifiers.get(mechanism)
+        : findCredential(stored.getDocument(name), mechanism.getName())
+            .map(credential -> ScramVerifier.parseVerifier(credential.getVerifier()))
+            .orElse(null);
   }
 
   /** Returns mechanisms of which each user with a password has at least one verifier. */
   public Set<ScramMechanism> getCoveringMechanisms() {
-    return Collections.unmodifiableSet(coveringMechanisms);
+    return stored.hasUserWithOnlySha512()
+        ? EnumSet.of(ScramMechanism.SCRAM_SHA_256, ScramMechanism.SCRAM_SHA_512)
+        : Collections.unmodifiableSet(coveringMechanisms);
   }
 
   public boolean acceptsCertificate(String name) {
-    return certificateNames.contains(name);
+    return verifiersByName.containsKey(name)
+        ? certificateNames.contains(name)
+        : findCredential(stored.getDocument(name), CERTIFICATE).isPresent();
+  }
+
+  public Stream<String> listFileNames() {
+    return verifiersByName.keySet().stream();
+  }
+
+  /** Adds the file's credentials of the name of {@code document}. */
+  public void addFileItems(AccessDocument.Builder document) {
+    verifiersByName
+        .getOrDefault(document.getName(), Map.of())
+        .values()
+        .forEach(verifier -> document.addCredentials(verifier.toCredential()));
+    if (certificateNames.contains(document.getName())) {
+      document.addCredentialsBuilder().setMechanism(CERTIFICATE);
+    }
+  }
+
+  static Optional<AccessCredential> findCredential(AccessDocument document, String mechanism) {
+    return document.getCredentialsList().stream()
+        .filter(credential -> credential.getMechanism().equals(mechanism))
+        .findFirst();
   }
 
   private void parseLine(List<String> words) {

@@ -30,6 +30,7 @@ import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.security.AppendGate;
+import io.seglog.security.AuditLog;
 import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
@@ -55,6 +56,12 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
   public static TopicAdmin restrictAdmin(TopicAdmin admin, RpcChannel channel) {
     TopicAuthorizer authorizer = findAuthorizer(channel);
     return authorizer == null ? admin : authorizer.restrictAdmin(admin);
+  }
+
+  static AuditLog createAuditLog(RpcChannel channel) {
+    ChannelGuard guard = channel.getGuard();
+    return new AuditLog(
+        guard == null ? null : guard.getPrincipalName(), channel.getRemoteAddress(), "native");
   }
 
   /** Returns null if security is off or the peer is a broker. */
@@ -132,15 +139,21 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
                   authorizer
                       .getPrincipal()
                       .checkUsageAccess(((UsageRequest) call.getRequest()).getNamePrefix())));
-      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
+      case DESCRIBE_ACCESS,
+          GET_CLUSTER_HEALTH,
+          GET_BROKER_STATUS,
+          DESCRIBE_SHARD_REPLICAS,
+          LIST_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
       case INITIALIZE_CLUSTER,
           MANAGE_BROKER,
           SEAL_UNCLEANLY,
           RECOVER_SHARD,
           RESUME_SHARD_CLEANUP,
-          CHANGE_CLUSTER_SETTINGS ->
+          CHANGE_ACCESS,
+          RESTORE_ACCESS ->
           callback.accept(checkCluster(Permission.ALTER));
+      case CHANGE_CLUSTER_SETTINGS -> callback.accept(checkCluster(Permission.ALTER_CONFIGS));
       default ->
           call.sendFailure(ErrorCode.NOT_AUTHORIZED, "no permission allows request type=" + type);
     }

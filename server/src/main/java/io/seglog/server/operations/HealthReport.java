@@ -222,6 +222,10 @@ final class HealthReport {
         "unreachable brokers: ",
         "restart each; if its disk is gone for good, run: seglog broker declare-lost ID");
     addBrokerProblem(
+        member -> !member.isDead() && member.load().getAccessPolicyLags(),
+        "brokers that may lack changes of users, access rules or quotas: ",
+        "restore their network and the shards; if a shard was recovered, run: seglog access list");
+    addBrokerProblem(
         member -> !member.isDead() && member.load().getUnconnectable(),
         "brokers that cannot connect to their own address: ",
         "check the certificate's expiry, the firewall and the log of each");

@@ -111,6 +111,7 @@ final class LoadReporter {
                         || load.getRefusesSegments()
                         || (unconnectableNanos >= HANDOVER_DELAY_NANOS && canPeersTakeSegments()))
                 .setUnconnectable(isUnconnectable)
+                .setAccessPolicyLags(broker.controlLoop().access().isLagging())
                 .setHasCutLink(broker.kafkaListener().hasCutLink())
                 .setDiskFull(
                     health == SegmentStore.Health.NEARLY_FULL || health == SegmentStore.Health.FULL)

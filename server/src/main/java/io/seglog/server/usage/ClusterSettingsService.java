@@ -74,7 +74,7 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
           switch (setting.getKind()) {
             case TOPIC_DEFAULT -> normalizeDefault(setting);
             case STORAGE_QUOTA -> validateQuota(setting, quotaPrefixes);
-            case UNRECOGNIZED ->
+            case FEATURE, UNRECOGNIZED ->
                 Result.ofFailure(
                     ErrorCode.UNSUPPORTED,
                     "setting kind=" + setting.getKindValue() + " is unknown");

@@ -1,0 +1,39 @@
+# Storing users, rules and quotas
+
+A new user meant copying two files to 4,000 brokers, and Kafka's tools had no API for it. A login must need no shard, a change must arrive within 2 s, and neither
+an old disk nor lost shards may restore access. [The rules](../docs/internals/formats/access-policy.md) are the result. Only the chosen options were built; the others
+were rejected by reasoning.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What commits a change | One head register, which carries the changed documents until the next commit stores them | The principal's register alone: a writer that fails after its update tells nobody, so every broker would have to scan. Nothing would reveal a vanished deny rule either. The cost is that all commits are serial. |
+| Distribution | Polling a parent in a tree: five small calls per second and broker, and 80 at an inner node, at any cluster size | A gossiped version: its delay has no bound, and it does not tell a broker that its copy is still current. Every broker polling the head: 20,000 reads per second at 4,000 brokers. |
+| A copy on disk | None | It would serve after a restart of all brokers with two shards down, but cannot be told from an old disk. |
+| Before the first copy | Only the file's administrators log in | Admitting all users of the files ignores stored deny rules. |
+| Detecting loss | Shard generations in the head, and a sum of versions | An absent head also describes a new cluster. |
+| Repair | The brokers' newest copy, if most have one | Any one copy: that of a long-isolated broker would undo revocations. |
+| Tombstones | Dropped by a rewrite into a new epoch | Deleting registers: a delayed write of the previous version would revive one. |
+| Checking a request | A hash lookup and a binary search in the principal's own rules | The former linear search, which a principal with 2,000 rules would pay on each append. |
+
+## Measurements
+
+Three TLS brokers with 16 shards and the client shared four cores of a host with a load average of 30 to 60. Each principal had ten prefix rules, and 100 had a password.
+Kafka's Java admin client loaded 5,000 rules per request. A stored user then sent 2,000 single records, three times after a warm-up. The sizes ran in this order and did not alternate,
+and the last ran after a restart, so only a large difference would show.
+
+| Principals, rules | Load | One change | Describe all | Append p50, ms | Append p99, ms | Broker CPU per append, ms |
+|---|---|---|---|---|---|---|
+| 1, 10 | | 47 ms, on cold JVMs | 0.01 s | 4.13, 4.13, 4.13 | 9.2, 9.2, 45.4 | 1.9, 1.9, 2.1 |
+| 5,000, 50,000 | 3.6 s | 7 ms | 0.23 s | 4.08, 4.10, 4.12 | 6.9, 6.8, 9.6 | 1.7, 1.7, 1.6 |
+| 50,000, 500,000 | Not timed as a whole | 23 ms | 3.6 s | 4.09, 4.09, 4.09 | 4.9, 4.7, 4.9 | 1.9, 1.9, 1.8 |
+
+Brokers with 2 GiB refused further principals when the policy took 58 MB, at about 35,000, because three brokers hold all registers. The last row therefore used 3 GiB and
+`metadata.state.bytes=1GiB`. With full registers, a removal and a deny rule for an existing principal still succeeded.
+
+In the simulator, a change reaches 20 brokers within 2 s, also when the root has just been cut off. No larger cluster was run.
+
+## What went wrong
+
+- `all cluster` in an existing file would have gained Kafka's permission to create any topic. A file's rule now keeps its earlier meaning.
+- A test polled with new producers until a deleted user's login failed, and once hung. A producer had logged in before the change arrived, and Java's then
+  repeats the failing login for its queued batch until the delivery timeout. The test now waits the promised 2 s and tries once.

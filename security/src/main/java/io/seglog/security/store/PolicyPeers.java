@@ -1,0 +1,164 @@
+package io.seglog.security.store;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.AccessDocument;
+import io.seglog.protocol.message.AccessPage;
+import io.seglog.protocol.message.AccessVersion;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FetchAccessRequest;
+import io.seglog.runtime.loop.FanOut;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.security.policy.StoredPolicy;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the policy between brokers. */
+record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
+  static final RpcMethod<FetchAccessRequest, AccessPage> FETCH_ACCESS =
+      new RpcMethod<>(MessageType.FETCH_ACCESS, FetchAccessRequest.parser(), AccessPage.parser());
+
+  /** Gives 4,369 brokers three levels below the root. */
+  private static final int CHILD_COUNT = 16;
+
+  private static final int SURVEY_SIZE = 31;
+  private static final int PAGE_BYTES = 128 << 10;
+  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private record Copy(Member member, long version) {}
+
+  /** Returns this broker's parent in the tree of the live brokers, or null for the root. */
+  @Nullable Member findParent() {
+    int localId = membership.getLocalMember().getBrokerId();
+    List<Member> predecessors =
+        membership.listMembers().stream()
+            .filter(member -> member.getBrokerId() < localId && !member.isDead())
+            .toList();
+    return predecessors.isEmpty()
+        ? null
+        : predecessors.get((predecessors.size() - 1) / CHILD_COUNT);
+  }
+
+  AccessPage createPage(FetchAccessRequest request, long ageNanos) {
+    if (!policy.isLoaded()) {
+      return AccessPage.getDefaultInstance();
+    }
+    AccessVersion state = policy.getState();
+    var page = AccessPage.newBuilder().setState(state).setAgeNanos(ageNanos);
+    if (!request.getOmitsDocuments()) {
+      List<AccessDocument> documents =
+          policy.listDocumentsAfter(
+              request.getEpoch() == state.getEpoch() ? request.getAfterVersion() : 0, PAGE_BYTES);
+      page.addAllDocuments(documents)
+          .setHasMore(
+              !documents.isEmpty()
+                  && !policy.listDocumentsAfter(documents.getLast().getVersion(), 0).isEmpty());
+    }
+    return page.build();
+  }
+
+  /**
+   * Adopts the copy of {@code source} if that has at least {@code minVersion}, and reports for how
+   * long before this call it may have been outdated.
+   */
+  void fetchCopy(Member source, long minVersion, Consumer<Result<Long>> callback) {
+    AccessVersion state = policy.getState();
+    fetchPages(
+        source, state.getEpoch(), state.getVersion(), minVersion, new LinkedHashMap<>(), callback);
+  }
+
+  /**
+   * Adopts the newest copy in a sample of the brokers, and reports whether it did. With {@code
+   * needsMajority}, most of the sample must have a copy, since a lone one may be of any age.
+   */
+  void adoptNewestCopy(boolean needsMajority, Consumer<Boolean> callback) {
+    var members = new ArrayList<>(membership.listMembers());
+    Collections.shuffle(members, rpc.getEnvironment().random());
+    List<Member> sample = members.subList(0, Math.min(SURVEY_SIZE, members.size()));
+    var request = FetchAccessRequest.newBuilder().setOmitsDocuments(true).build();
+    FanOut.<Member, Result<Copy>>collectValues(
+        sample,
+        (member, done) ->
+            requestPage(
+                member,
+                request,
+                result ->
+                    done.accept(
+                        result.map(page -> new Copy(member, page.getState().getVersion())))),
+        results -> {
+          List<Copy> copies =
+              results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
+          if (copies.size() <= (needsMajority ? sample.size() / 2 : 0)) {
+            callback.accept(false);
+            return;
+          }
+          Copy newest = Collections.max(copies, Comparator.comparingLong(Copy::version));
+          fetchCopy(newest.member, newest.version, result -> callback.accept(result.isSuccess()));
+        });
+  }
+
+  /**
+   * A document that changes meanwhile moves to a later page, so the last page completes a state.
+   */
+  private void fetchPages(
+      Member source,
+      long epoch,
+      long afterVersion,
+      long minVersion,
+      Map<String, AccessDocument> documentsByName,
+      Consumer<Result<Long>> callback) {
+    requestPage(
+        source,
+        FetchAccessRequest.newBuilder().setEpoch(epoch).setAfterVersion(afterVersion).build(),
+        Result.forwardFailure(
+            callback,
+            page -> {
+              AccessVersion state = page.getState();
+              if (state.getEpoch() != epoch) {
+                documentsByName.clear();
+              }
+              page.getDocumentsList()
+                  .forEach(document -> documentsByName.put(document.getName(), document));
+              if (page.getHasMore()) {
+                long lastVersion = page.getDocumentsList().getLast().getVersion();
+                fetchPages(
+                    source, state.getEpoch(), lastVersion, minVersion, documentsByName, callback);
+              } else if (state.getVersion() >= minVersion
+                  && policy.applyDocuments(state, documentsByName.values())) {
+                callback.accept(Result.ofValue(page.getAgeNanos()));
+              } else {
+                callback.accept(reportMissingCopy(source));
+              }
+            }));
+  }
+
+  private void requestPage(
+      Member source, FetchAccessRequest request, Consumer<Result<AccessPage>> callback) {
+    rpc.call(
+        Endpoint.ofControlLoop(source.info()),
+        FETCH_ACCESS,
+        request,
+        TIMEOUT_NANOS,
+        result ->
+            callback.accept(
+                result.flatMap(
+                    page -> page.hasState() ? Result.ofValue(page) : reportMissingCopy(source))));
+  }
+
+  private static <T> Result<T> reportMissingCopy(Member source) {
+    return Result.ofFailure(
+        ErrorCode.SHARD_UNAVAILABLE,
+        "broker " + source.getBrokerId() + " has no current copy of the access policy");
+  }
+}

@@ -1,0 +1,110 @@
+package io.seglog.security.store;
+
+import io.seglog.membership.Member;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AccessHead;
+import io.seglog.protocol.message.Empty;
+import io.seglog.runtime.Environment;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Keeps the local copy current. The live brokers form a tree, whose root polls the head while each
+ * other broker polls its parent. A broker whose parent does not keep it current reads the head too.
+ */
+final class PolicyPoller {
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Above the age at the fourth level of the tree. */
+  private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+  private static final long LAG_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long REWRITE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final PolicyPeers peers;
+  private final PolicyLoader loader;
+  private final PolicyRewriter rewriter;
+  private final Environment environment;
+  private boolean started;
+  private long pollCount;
+  private boolean fetching;
+  private boolean parentFailed;
+  private boolean checking;
+  private boolean rewriting;
+
+  PolicyPoller(PolicyPeers peers, PolicyLoader loader, PolicyRewriter rewriter) {
+    this.peers = peers;
+    this.loader = loader;
+    this.rewriter = rewriter;
+    environment = peers.rpc().getEnvironment();
+  }
+
+  boolean isStarted() {
+    return started;
+  }
+
+  boolean isLagging() {
+    return pollCount > LAG_THRESHOLD_NANOS / INTERVAL_NANOS
+        && loader.getAgeNanos() > LAG_THRESHOLD_NANOS;
+  }
+
+  /** Idempotent. */
+  void startPolling() {
+    if (!started) {
+      started = true;
+      environment.eventLoop().scheduleRepeating(INTERVAL_NANOS, this::pollSources);
+    }
+  }
+
+  private void pollSources() {
+    if (!loader.isClusterKnown()) {
+      return;
+    }
+    pollCount++;
+    Member parent = peers.findParent();
+    if (parent != null && !fetching && peers.policy().isLoaded()) {
+      fetchFromParent(parent);
+    }
+    if (!checking && (parent == null || parentFailed || loader.getAgeNanos() > MAX_AGE_NANOS)) {
+      checking = true;
+      loader.synchronizeCopy(result -> handleCheck(result, parent == null));
+    }
+  }
+
+  private void fetchFromParent(Member parent) {
+    fetching = true;
+    long startNanos = environment.clock().getNanoTime();
+    peers.fetchCopy(
+        parent,
+        0,
+        result -> {
+          fetching = false;
+          parentFailed = result.isFailure();
+          if (result.isSuccess()) {
+            loader.recordConfirmation(startNanos - result.getValue());
+          }
+        });
+  }
+
+  private void handleCheck(Result<AccessHead> result, boolean isRoot) {
+    if (isRoot && result.isSuccess() && rewriter.needsRewrite(result.getValue())) {
+      startRewrite(done -> rewriter.rewriteCopy(result.getValue(), done));
+    } else if (isRoot && result.hasErrorCode(PolicyLoader.POLICY_LOST.getCode())) {
+      startRewrite(done -> rewriter.repairRegisters(/* acceptsDataLoss= */ false, done));
+    }
+    if (result.isFailure() && !peers.policy().isLoaded()) {
+      // A login needs no shard, also on a broker that starts during an outage.
+      peers.adoptNewestCopy(/* needsMajority= */ true, _ -> checking = false);
+    } else {
+      checking = false;
+    }
+  }
+
+  private void startRewrite(Consumer<Consumer<Result<Empty>>> rewrite) {
+    if (!rewriting) {
+      rewriting = true;
+      rewrite.accept(_ ->
+          environment.eventLoop().schedule(REWRITE_RETRY_DELAY_NANOS, () -> rewriting = false));
+    }
+  }
+}

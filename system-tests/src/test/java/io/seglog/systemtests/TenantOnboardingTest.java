@@ -1,0 +1,297 @@
+package io.seglog.systemtests;
+
+import static io.seglog.systemtests.SecurityFiles.PASSWORD;
+import static org.apache.kafka.common.acl.AclPermissionType.ALLOW;
+import static org.apache.kafka.common.acl.AclPermissionType.DENY;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.ScramCredentialInfo;
+import org.apache.kafka.clients.admin.ScramMechanism;
+import org.apache.kafka.clients.admin.UserScramCredentialDeletion;
+import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicCollection;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.ClusterAuthorizationException;
+import org.apache.kafka.common.errors.ResourceNotFoundException;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Stored users, rules and quotas, through Kafka's admin client and the command line. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class TenantOnboardingTest {
+  private static final Duration PROPAGATION_LIMIT = Duration.ofSeconds(2);
+
+  private SecurityFiles files;
+  private TestCluster cluster;
+  private Admin admin;
+
+  @BeforeAll
+  void startCluster(@TempDir Path directory) throws Exception {
+    files = new SecurityFiles(directory).createDirectory();
+    files.addUser("operator", "allow operator all cluster", "allow operator all topic *");
+    cluster = new TestCluster(3, files.getBrokerSettings());
+    cluster.startCluster();
+    admin = Admin.create(createConfig("operator"));
+    admin
+        .createTopics(
+            List.of("team.a", "team.secret", "other").stream()
+                .map(name -> new NewTopic(name, 1, (short) 3))
+                .toList())
+        .all()
+        .get();
+  }
+
+  @AfterAll
+  void checkLogsAndStopCluster() {
+    try (TestCluster _ = cluster;
+        Admin _ = admin) {
+      cluster.requireNoUnexpectedExit();
+      assertThat(readLogs()).doesNotContain("horse", "$4096:");
+    }
+  }
+
+  @Test
+  void enforcesStoredUserAndRulesAlsoAfterARestartOfAllBrokers() throws Exception {
+    createUser("alice");
+    AclBinding denial = createBinding("alice", "team.secret", AclOperation.ALL, DENY);
+    admin
+        .createAcls(List.of(createBinding("alice", "team.", AclOperation.WRITE, ALLOW), denial))
+        .all()
+        .get();
+    assertThat(admin.describeAcls(denial.toFilter()).values().get()).containsExactly(denial);
+
+    cluster.killBrokers(cluster.getBrokerIds());
+    cluster.restartBrokers(cluster.getBrokerIds());
+    cluster.waitUntilHealthy();
+    assertThat(sendRecord("alice", "team.a")).isEqualTo("stored");
+    assertThat(sendRecord("alice", "team.secret")).isEqualTo("unauthorized");
+    assertThat(sendRecord("alice", "other")).isEqualTo("unauthorized");
+    try (Admin alice = Admin.create(createConfig("alice"))) {
+      assertThat(alice.listTopics().names().get()).containsExactly("team.a");
+      var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+      var topic =
+          alice.describeTopics(List.of("team.a"), options).topicNameValues().get("team.a").get();
+      var topicById =
+          alice
+              .describeTopics(TopicCollection.ofTopicIds(List.of(topic.topicId())), options)
+              .allTopicIds()
+              .get();
+      assertThat(topic.authorizedOperations())
+          .containsExactlyInAnyOrder(
+              AclOperation.WRITE, AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS)
+          .isEqualTo(topicById.values().iterator().next().authorizedOperations());
+      assertThat(
+              alice
+                  .describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true))
+                  .authorizedOperations()
+                  .get())
+          .isEmpty();
+      assertThatThrownBy(() -> alice.deleteAcls(List.of(denial.toFilter())).all().get())
+          .hasCauseInstanceOf(ClusterAuthorizationException.class);
+    }
+
+    var deletion = new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_512);
+    admin.alterUserScramCredentials(List.of(deletion)).all().get();
+    // A producer that logs in just before the change arrives retries its batch for two minutes.
+    Thread.sleep(PROPAGATION_LIMIT);
+    assertThat(sendRecord("alice", "team.a")).isEqualTo("unauthenticated");
+    assertThatThrownBy(() -> admin.alterUserScramCredentials(List.of(deletion)).all().get())
+        .hasCauseInstanceOf(ResourceNotFoundException.class);
+    assertThat(readLogs())
+        .containsPattern(
+            "principal=\"operator\" .* resource=\"alice\" details=\"add deny alice all topic"
+                + " team.secret\\*\" outcome=OK")
+        .containsPattern("principal=\"alice\" .* outcome=CLUSTER_AUTHORIZATION_FAILED")
+        .containsPattern("protocol=kafka action=create-topic resource=\"other\" .* outcome=OK");
+  }
+
+  @Test
+  void endsAWaitingFetchWhenADenyRuleArrives() throws Exception {
+    cluster.runCommand("user set bob", PASSWORD).requireSuccess();
+    cluster.runCommand("access add allow bob read,write topic other").requireSuccess();
+    assertThat(cluster.runCommand("user list").requireSuccess()).contains("bob", "operator");
+    Thread.sleep(PROPAGATION_LIMIT);
+    assertThat(sendRecord("bob", "other")).isEqualTo("stored");
+    var config = createConfig("bob");
+    config.put("fetch.max.wait.ms", 25_000);
+    config.put("auto.offset.reset", "earliest");
+    try (var consumer =
+        new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+      consumer.assign(List.of(new TopicPartition("other", 0)));
+      assertThat(consumer.poll(Duration.ofSeconds(20))).isNotEmpty();
+      assertThat(consumer.poll(Duration.ofMillis(200))).isEmpty();
+      cluster.runCommand("access add deny bob read topic other").requireSuccess();
+      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(15)))
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+    assertThat(cluster.runCommand("access list --principal bob").requireSuccess())
+        .contains("deny bob read topic other");
+    cluster.runCommand("user delete bob").requireSuccess();
+    cluster.runCommand("topic create audited").requireSuccess();
+    cluster.runCommand("topic delete audited").requireSuccess();
+    assertThat(readLogs())
+        .containsPattern(
+            "principal=\"admin\" .* protocol=native action=delete-topic resource=\"audited\"");
+  }
+
+  @Test
+  void letsAPrincipalWithCreateOnTheClusterCreateAnyTopic() throws Exception {
+    createUser("creator");
+    cluster.runCommand("access add allow creator create cluster").requireSuccess();
+    cluster.runCommand("access add deny creator create topic reserved").requireSuccess();
+    Thread.sleep(PROPAGATION_LIMIT);
+    try (Admin creator = Admin.create(createConfig("creator"))) {
+      creator.createTopics(List.of(new NewTopic("created", 1, (short) 3))).all().get();
+      assertThatThrownBy(() ->
+              creator.createTopics(List.of(new NewTopic("reserved", 1, (short) 3))).all().get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  @Test
+  void describesStoredQuotas() throws Exception {
+    var entity = new ClientQuotaEntity(Map.of("user", "carol", "client-id", "loader"));
+    alterQuota(entity, "producer_byte_rate");
+    assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get())
+        .containsEntry(entity, Map.of("producer_byte_rate", 1e6));
+    cluster
+        .runCommand("access remove-quota --principal carol --client-id loader write.rate")
+        .requireSuccess();
+    assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get()).isEmpty();
+  }
+
+  @Test
+  void refusesChangesWithoutEffect() {
+    var pattern = new ResourcePattern(ResourceType.TOPIC, "*", PatternType.LITERAL);
+    assertRefused(
+        new AclBinding(
+            pattern, new AccessControlEntry("User:x", "10.0.0.1", AclOperation.READ, ALLOW)),
+        "host must be *");
+    assertRefused(createBinding("x", "a", AclOperation.CLUSTER_ACTION, ALLOW), "no effect");
+    assertRefused(createBinding("operator", "a", AclOperation.READ, DENY), "no effect");
+    assertRefused(createBinding("x\ny", "a", AclOperation.READ, ALLOW), "1 to 64 characters");
+    assertThat(readLogs()).contains("resource=\"x\\ny\"");
+    var fileRule =
+        new AclBinding(
+            pattern, new AccessControlEntry("User:operator", "*", AclOperation.ALL, ALLOW));
+    assertThatThrownBy(() -> admin.deleteAcls(List.of(fileRule.toFilter())).all().get())
+        .hasMessageContaining("access.conf");
+    assertThatThrownBy(() -> createUser("operator")).hasMessageContaining("users.conf");
+    assertThatThrownBy(
+            () -> alterQuota(new ClientQuotaEntity(Map.of("user", "x")), "request_percentage"))
+        .hasMessageContaining("no effect");
+  }
+
+  private void assertRefused(AclBinding binding, String message) {
+    assertThatThrownBy(() -> admin.createAcls(List.of(binding)).all().get())
+        .hasMessageContaining(message);
+  }
+
+  private void alterQuota(ClientQuotaEntity entity, String key) throws Exception {
+    admin
+        .alterClientQuotas(
+            List.of(
+                new ClientQuotaAlteration(entity, List.of(new ClientQuotaAlteration.Op(key, 1e6)))))
+        .all()
+        .get();
+  }
+
+  private void createUser(String name) throws Exception {
+    var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
+    admin
+        .alterUserScramCredentials(
+            List.of(new UserScramCredentialUpsertion(name, credential, PASSWORD)))
+        .all()
+        .get();
+  }
+
+  private static AclBinding createBinding(
+      String user, String prefix, AclOperation operation, AclPermissionType type) {
+    return new AclBinding(
+        new ResourcePattern(ResourceType.TOPIC, prefix, PatternType.PREFIXED),
+        new AccessControlEntry("User:" + user, "*", operation, type));
+  }
+
+  private String sendRecord(String user, String topic) {
+    try (var producer =
+        new KafkaProducer<>(createConfig(user), new StringSerializer(), new StringSerializer())) {
+      producer.send(new ProducerRecord<>(topic, "value")).get();
+      return "stored";
+    } catch (ExecutionException | InterruptedException | RuntimeException e) {
+      for (Throwable cause = e; cause != null; cause = cause.getCause()) {
+        if (cause instanceof AuthenticationException) {
+          return "unauthenticated";
+        } else if (cause instanceof AuthorizationException) {
+          return "unauthorized";
+        }
+      }
+      throw new AssertionError(e);
+    }
+  }
+
+  private Map<String, Object> createConfig(String user) {
+    return new HashMap<>(
+        Map.of(
+            "bootstrap.servers",
+            cluster.readState().kafkaBootstrap(),
+            "security.protocol",
+            "SASL_SSL",
+            "ssl.truststore.type",
+            "PEM",
+            "ssl.truststore.location",
+            files.getFile("ca.pem").toString(),
+            "sasl.mechanism",
+            "SCRAM-SHA-512",
+            "sasl.jaas.config",
+            "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
+                .formatted(user, PASSWORD)));
+  }
+
+  private String readLogs() {
+    return cluster.readState().brokers().stream()
+        .map(broker -> {
+          try {
+            return Files.readString(Path.of(broker.logFile()));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        })
+        .collect(Collectors.joining());
+  }
+}
