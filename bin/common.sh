@@ -42,11 +42,11 @@ copy_dependencies() {
     org.apache.maven.plugins:maven-dependency-plugin:3.11.0:copy-dependencies >&2
 }
 
-# Usage: create_python_environment NAME PACKAGE...
-create_python_environment() {
-  [[ ! -x $SEGLOG_HOME/.tools/$1/bin/python ]] || return 0
+# Usage: create_conda_environment NAME PACKAGE...
+create_conda_environment() {
+  [[ ! -d $SEGLOG_HOME/.tools/$1/bin ]] || return 0
   if ! command -v micromamba >/dev/null; then
-    echo "micromamba is not on PATH. It installs the Python clients from conda-forge." >&2
+    echo "micromamba is not on PATH. It installs ${*:2} from conda-forge." >&2
     exit 1
   fi
   micromamba create --yes --quiet --prefix "$SEGLOG_HOME/.tools/$1" --channel conda-forge "${@:2}"

@@ -15,6 +15,14 @@
       <directory>config</directory>
     </fileSet>
     <fileSet>
+      <directory>.</directory>
+      <outputDirectory/>
+      <includes>
+        <include>Dockerfile</include>
+        <include>chart/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>../bin</directory>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>

@@ -22,6 +22,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Compaction](compaction.md)
 - [The native protocol and the Java client](native-protocol.md)
 - [Kafka listeners for several networks, and settings without a file](listeners-and-setting-sources.md)
+- [The Helm chart](kubernetes.md)
 - [Threads: loops that share nothing](event-loops.md)
 - [The cost of a record on a broker, and the tail latency at 30,000 records/s](loop-cost.md)
 
