@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AbortTransactionRequest;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.ErrorCode;
@@ -73,6 +74,11 @@ public final class NativeAudit {
               "recover-shard",
               String.valueOf(shard.getShardId()),
               "generation=" + shard.getKnownGeneration());
+      case AbortTransactionRequest abort ->
+          new Change(
+              "abort-transaction",
+              abort.getTransactionalId(),
+              abort.hasProducerId() ? "producer=" + abort.getProducerId() : "");
       case ResumeCleanup shard ->
           new Change("resume-cleanup", String.valueOf(shard.getShardId()), "");
       case RangeKey range when type == MessageType.SEAL_UNCLEANLY ->
