@@ -8,6 +8,7 @@ import io.seglog.protocol.message.AbortInterval;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdRecord;
 import java.util.List;
@@ -86,8 +87,9 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
         : Result.ofFailure(createUnknownFailure(transactionalId, producerId));
   }
 
-  /** Returns the number of the transaction that offsets for {@code group} join. */
-  Result<Long> findOffsetNumber(TransactionalProducer producer, String group, boolean isVersion2) {
+  /** Returns the transaction that offsets for {@code group} join, without any offset. */
+  Result<PendingOffsets> findOffsetTransaction(
+      TransactionalProducer producer, String group, boolean isVersion2) {
     boolean isOpen =
         isVersion2
             ? producer.computeNumber() == getCurrentNumber()
@@ -95,7 +97,11 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     return checkOwner(producer)
         .flatMap(_ ->
             isOpen
-                ? Result.ofValue(getCurrentNumber())
+                ? Result.ofValue(
+                    PendingOffsets.newBuilder()
+                        .setTransaction(producer.createKey(getCurrentNumber()))
+                        .setCommittedPredecessorCount(countRecentCommits())
+                        .build())
                 : Result.ofFailure(
                     ErrorCode.INVALID_TRANSACTION_STATE,
                     "no open transaction of epoch=%d includes group %s"
@@ -222,7 +228,15 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     return new IdState(transactionalId, next.build());
   }
 
-  private Result<Empty> checkOwner(TransactionalProducer producer) {
+  /** Returns how many numbers have committed since the last abort. */
+  private long countRecentCommits() {
+    return getCurrentNumber()
+        - (record.getAbortsCount() == 0
+            ? record.getUnpagedNumber()
+            : getEnd(record.getAbortsList().getLast()));
+  }
+
+  Result<Empty> checkOwner(TransactionalProducer producer) {
     return checkProducerId(producer.producerId())
         .flatMap(_ ->
             isEpochWithin(producer, record.getOwnerNumber(), getCurrentNumber())

@@ -11,6 +11,7 @@ import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ParticipantHints;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -192,19 +193,24 @@ public final class TransactionCoordinator {
         result -> callback.accept(result.flatMap(state -> state.checkProducerId(producerId))));
   }
 
+  /** Fails with {@code PRODUCER_FENCED} if {@code producer} no longer owns its id. */
+  public void verifyOwner(TransactionalProducer producer, Consumer<Result<Empty>> callback) {
+    ids.readState(
+        producer.transactionalId(),
+        result -> callback.accept(result.flatMap(state -> state.checkOwner(producer))));
+  }
+
   /** Reports the open transaction that the producer's offsets for {@code group} join. */
   public void findOffsetTransaction(
       TransactionalProducer producer,
       String group,
       boolean isVersion2,
-      Consumer<Result<TransactionKey>> callback) {
+      Consumer<Result<PendingOffsets>> callback) {
     ids.readState(
         producer.transactionalId(),
         result ->
             callback.accept(
-                result
-                    .flatMap(state -> state.findOffsetNumber(producer, group, isVersion2))
-                    .map(producer::createKey)));
+                result.flatMap(state -> state.findOffsetTransaction(producer, group, isVersion2))));
   }
 
   /**

@@ -12,7 +12,6 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
-import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.RangeStart.Source;
 import io.seglog.protocol.message.StartChange;
 import io.seglog.protocol.message.TopicOffsets;
@@ -206,11 +205,7 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
           };
       if (request.hasTransaction()) {
         writer.addPendingOffsets(
-            PendingOffsets.newBuilder()
-                .setTransaction(request.getTransaction())
-                .addAllOffsets(result.getValue())
-                .build(),
-            respond);
+            request.getTransaction().toBuilder().addAllOffsets(result.getValue()).build(), respond);
       } else {
         writer.commitOffsets(result.getValue(), createStartChanges(offsets), respond);
       }

@@ -8,8 +8,8 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
+import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.TopicOffsets;
-import io.seglog.protocol.message.TransactionKey;
 import io.seglog.transactions.TransactionalProducer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -84,7 +84,7 @@ record TransactionOffsetHandler(
   }
 
   private static GroupCommitRequest createCommit(
-      TxnOffsetCommitRequestData data, TransactionKey transaction) {
+      TxnOffsetCommitRequestData data, PendingOffsets transaction) {
     var commit =
         GroupCommitRequest.newBuilder()
             .setGroup(data.groupId())

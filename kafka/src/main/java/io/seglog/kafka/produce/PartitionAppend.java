@@ -9,6 +9,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
@@ -129,6 +130,15 @@ final class PartitionAppend {
 
   @Nullable Failure getFailure() {
     return failure;
+  }
+
+  /** Returns whether the range has refused the batch because its transaction is not open. */
+  boolean lacksTransaction() {
+    return failure != null && failure.getCode() == ErrorCode.INVALID_TRANSACTION_STATE;
+  }
+
+  void replaceFailure(Failure cause) {
+    failure = cause;
   }
 
   boolean isReported() {

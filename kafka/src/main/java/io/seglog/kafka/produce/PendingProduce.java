@@ -10,7 +10,9 @@ import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RetriedSend;
@@ -78,6 +80,7 @@ final class PendingProduce {
   private long producerId = BatchView.NO_PRODUCER_ID;
   private @Nullable RetriedSend digest;
   private @Nullable TransactionalProducer transactionalProducer;
+  private boolean ownerChecked;
   private boolean outageProbed;
 
   PendingProduce(
@@ -308,9 +311,33 @@ final class PendingProduce {
   }
 
   void completeStep() {
-    if (--pendingStepCount == 0) {
+    if (--pendingStepCount > 0) {
+      return;
+    }
+    TransactionalProducer producer = transactionalProducer;
+    if (producer != null
+        && !ownerChecked
+        && appends.stream().anyMatch(PartitionAppend::lacksTransaction)) {
+      checkOwner(producer);
+    } else {
       responder.handleCompleteProduce();
     }
+  }
+
+  /** A range cannot tell that a fence has ended a version 1 transaction, but clients must. */
+  private void checkOwner(TransactionalProducer producer) {
+    ownerChecked = true;
+    pendingStepCount++;
+    context.<Result<Empty>>callControlLoop(
+        done -> context.broker().transactions().verifyOwner(producer, done),
+        result -> {
+          if (result.hasErrorCode(ErrorCode.PRODUCER_FENCED)) {
+            appends.stream()
+                .filter(PartitionAppend::lacksTransaction)
+                .forEach(append -> append.replaceFailure(result.getFailure()));
+          }
+          completeStep();
+        });
   }
 
   /** A slow append keeps waiting unless its shard is down, because a timeout causes a retry. */

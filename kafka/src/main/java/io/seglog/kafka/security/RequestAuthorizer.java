@@ -146,7 +146,8 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
           DescribeProducersRequestData _ ->
           Errors.NONE;
       // The handlers of these two check each topic too.
-      case ProduceRequestData data -> checkProducer(data.transactionalId());
+      case ProduceRequestData data ->
+          checkProducer("".equals(data.transactionalId()) ? null : data.transactionalId());
       case AddPartitionsToTxnRequestData data -> checkProducer(data.v3AndBelowTransactionalId());
       case InitProducerIdRequestData data -> checkProducer(data.transactionalId());
       case EndTxnRequestData data -> checkProducer(data.transactionalId());

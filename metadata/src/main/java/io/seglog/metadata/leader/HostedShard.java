@@ -117,7 +117,11 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   long estimateStateBytes() {
     return ShardCapacity.estimateStateBytes(state.getTopics())
         + state.getOffsetBytes()
-        + state.getRegisters().getSizeBytes();
+        + getRegisterBytes();
+  }
+
+  long getRegisterBytes() {
+    return state.getRegisters().getSizeBytes();
   }
 
   long estimateSnapshotBytes() {

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -33,7 +34,10 @@ final class PendingOffsetResolver {
   private static final class Schedule {
     final long firstSeenNanos;
     int intervalTickCount = 1;
-    int remainingTickCount;
+
+    /** A busy producer ends its transaction sooner, by its next write. */
+    int remainingTickCount = 2;
+
     boolean isRunning;
 
     Schedule(long firstSeenNanos) {
@@ -45,14 +49,15 @@ final class PendingOffsetResolver {
   private final ShardState state;
   private final CommandProposer proposer;
   private final Clock clock;
+  private final ConcurrencyLimiter checks;
   private Map<Participant, Schedule> schedules = Map.of();
-  private int runningCount;
   private boolean isClosed;
 
   PendingOffsetResolver(ShardContext context, ShardState state, CommandProposer proposer) {
     this.context = context;
     this.state = state;
     this.proposer = proposer;
+    checks = new ConcurrencyLimiter(context.getEventLoop(), MAX_RUNNING_COUNT);
     clock = context.rpc().getEnvironment().clock();
   }
 
@@ -64,9 +69,7 @@ final class PendingOffsetResolver {
         Schedule schedule =
             requireNonNullElse(schedules.get(participant), new Schedule(clock.getNanoTime()));
         nextSchedules.put(participant, schedule);
-        if (!schedule.isRunning
-            && --schedule.remainingTickCount <= 0
-            && runningCount < MAX_RUNNING_COUNT) {
+        if (!schedule.isRunning && --schedule.remainingTickCount <= 0) {
           startCheck(participant, schedule);
         }
       }
@@ -105,14 +108,10 @@ final class PendingOffsetResolver {
     schedule.isRunning = true;
     schedule.remainingTickCount = schedule.intervalTickCount;
     schedule.intervalTickCount = Math.min(2 * schedule.intervalTickCount, MAX_INTERVAL_TICK_COUNT);
-    runningCount++;
-    resolveParticipant(
-        participant,
-        TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - schedule.firstSeenNanos),
-        () -> {
-          schedule.isRunning = false;
-          runningCount--;
-        });
+    long ageMillis = TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - schedule.firstSeenNanos);
+    checks.<Boolean>submitTask(
+        done -> resolveParticipant(participant, ageMillis, () -> done.accept(true)),
+        _ -> schedule.isRunning = false);
   }
 
   private void resolveParticipant(Participant participant, long ageMillis, Runnable onDone) {

@@ -69,6 +69,17 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "shard_full_leaders",
             "Shards led by this broker that refuse segments or seals for lack of memory.",
             () -> shardsById.values().stream().filter(HostedShard::isFullLeader).count());
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "shard_max_register_bytes",
+            "Estimated heap of the registers, such as transactional ids, in the hosted shard with"
+                + " the most.",
+            () ->
+                shardsById.values().stream()
+                    .mapToLong(HostedShard::getRegisterBytes)
+                    .max()
+                    .orElse(0));
     // The data loops add the segments for which a replica is alive.
     rpc.getEnvironment()
         .metrics()

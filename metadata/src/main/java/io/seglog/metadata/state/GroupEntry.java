@@ -6,6 +6,8 @@ import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.EndPendingOffsets;
 import io.seglog.protocol.message.GroupOffsets;
+import io.seglog.protocol.message.PendingOffsets;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.shard.GroupRecord;
 import java.util.List;
 import java.util.Map;
@@ -127,7 +129,12 @@ final class GroupEntry {
   void applyCommit(CommitOffsets commit, long timeMillis) {
     applyOffsets(commit.getOffsetsList());
     pending.removeRanges(commit.getOffsetsList());
-    commit.getPendingOffsetsList().forEach(pending::addWrite);
+    for (PendingOffsets write : commit.getPendingOffsetsList()) {
+      for (TransactionKey predecessor : pending.listCommittedPredecessors(write)) {
+        applyOffsets(pending.endTransaction(predecessor, /* commits= */ true));
+      }
+      pending.addWrite(write);
+    }
     if (commit.hasHasMembers()) {
       hasMembers = commit.getHasMembers();
     }

@@ -56,6 +56,20 @@ final class PendingOffsetList {
     return writes.stream().map(PendingOffsets::getTransaction).distinct().toList();
   }
 
+  /** Returns the pending transactions of the same producer that {@code write} reports committed. */
+  List<TransactionKey> listCommittedPredecessors(PendingOffsets write) {
+    TransactionKey successor = write.getTransaction();
+    return writes.stream()
+        .map(PendingOffsets::getTransaction)
+        .filter(transaction ->
+            transaction.getProducerId() == successor.getProducerId()
+                && transaction.getNumber() < successor.getNumber()
+                && transaction.getNumber()
+                    >= successor.getNumber() - write.getCommittedPredecessorCount())
+        .distinct()
+        .toList();
+  }
+
   List<Integer> listRangeIndexes() {
     return List.copyOf(
         new TreeSet<>(
