@@ -59,6 +59,7 @@ Each file records one decision or check: the problem, the options with their num
 
 - [Placement](placement.md)
 - [Placement for locality](locality.md)
+- [Gray failures: peers measure a broker against a reference](gray-failures.md)
 - [Load balancing: the broker that is off the mean asks](load-balancing.md)
 - [A move must save more than it costs](move-cost.md)
 - [Stability under load and when CPU is short](stability.md)

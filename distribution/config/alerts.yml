@@ -55,6 +55,11 @@ groups:
         expr: seglog_storage_damaged_segments_total + seglog_raft_damaged_files_total > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found damaged data since it started."}
+      - alert: SeglogDegradedBroker
+        expr: seglog_degraded == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Peers find {{ $labels.instance }} slow or unconnectable, so it leads nothing."}
       - alert: SeglogSlowDisk
         expr: histogram_quantile(0.99, rate(seglog_storage_commit_duration_seconds_bucket[5m])) > 0.025
         for: 10m

@@ -30,18 +30,11 @@ public record Member(
         && first.getHistoryLimitBytes() == second.getHistoryLimitBytes()
         && first.getStorageFailed() == second.getStorageFailed()
         && first.getUnconnectable() == second.getUnconnectable()
+        && first.hasDegradation() == second.hasDegradation()
         && first.getHasCutLink() == second.getHasCutLink()
         && first.getAccessPolicyLags() == second.getAccessPolicyLags()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
-  }
-
-  /**
-   * Returns whether the disk or the memory of a broker is a known cause of its refusal of segments.
-   */
-  public static boolean refusesSegmentsForStorage(BrokerLoad load) {
-    return load.getRefusesSegments()
-        && (!load.getUnconnectable() || load.getDiskFull() || load.getStorageDown());
   }
 
   boolean differsOnlyInSuspicion(Member other) {
@@ -64,9 +57,19 @@ public record Member(
     return liveness == Liveness.ALIVE && mayAcceptSegments();
   }
 
+  /** Returns whether peers find this broker much slower than others, or cannot connect to it. */
+  public boolean isDegraded() {
+    return load.hasDegradation();
+  }
+
+  /** Returns whether this broker should get work that another broker could do as well. */
+  public boolean acceptsLoad() {
+    return acceptsSegments() && !isDegraded();
+  }
+
   /** Returns whether this broker should become the leader of another range. */
   public boolean acceptsRanges() {
-    return acceptsSegments() && !load.getAtRangeLimit();
+    return acceptsLoad() && !load.getAtRangeLimit();
   }
 
   /** Like {@link #acceptsSegments}, but also true while the broker is only suspected. */

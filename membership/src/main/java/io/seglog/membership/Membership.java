@@ -6,12 +6,16 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.runtime.EventLoop;
 import java.util.HashMap;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The member table. Thread-safe; an update takes effect later, on the control loop. */
 public interface Membership {
   int MAX_FAILOVER_SLOWDOWN = 3;
+
+  /** A shorter delay makes no link slow, and no broker degraded. */
+  long MIN_SLOW_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   Member getLocalMember();
 
@@ -22,6 +26,11 @@ public interface Membership {
 
   /** Returns the newest known incarnation of a broker, dead or alive. */
   @Nullable Member findMember(int brokerId);
+
+  default boolean isDegraded(int brokerId) {
+    Member member = findMember(brokerId);
+    return member != null && member.isDegraded();
+  }
 
   /** Returns an immutable list in broker id order, including the local and the dead members. */
   List<Member> listMembers();
@@ -90,6 +99,9 @@ public interface Membership {
 
   /** Reports that a connection to a broker was refused or is silent, so that it is probed now. */
   void reportUnreachable(int brokerId);
+
+  /** Reports that a frame to a follower took, or has so far taken, {@code delayNanos}. */
+  default void reportSlowLink(int brokerId, long delayNanos) {}
 
   void setLocalState(BrokerState state);
 

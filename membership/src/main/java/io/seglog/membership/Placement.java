@@ -17,7 +17,7 @@ public interface Placement {
 
   /**
    * Returns the leader's follower pair with {@code pairIndex}, which is cyclic. For one index, each
-   * broker follows about two leaders. Omits a member that is unusable, starved, or much fuller or
+   * broker follows about two leaders. Omits a member that is unusable, degraded, or much fuller or
    * busier than most peers.
    */
   List<Member> findFollowerPair(Member leader, long pairIndex, IntPredicate isExcluded);

@@ -12,8 +12,10 @@ public final class Rendezvous {
     Member coordinator = membership.getLocalMember();
     long highestScore = Long.MIN_VALUE;
     for (Member member : membership.listMembers()) {
-      // A broker that is stopping or draining has a negative score, so it wins only if all are.
-      long score = computeScore(keyHash, member) * (member.state() == BrokerState.ACTIVE ? 1 : -1);
+      // A stopping, draining or degraded broker has a negative score, so it wins only if all are.
+      long score =
+          computeScore(keyHash, member)
+              * (member.state() == BrokerState.ACTIVE && !member.isDegraded() ? 1 : -1);
       if (!member.isDead() && score > highestScore) {
         coordinator = member;
         highestScore = score;

@@ -55,6 +55,9 @@ public enum MessageType {
   SYNC_GOSSIP_STATE(100),
   IDENTIFY_BROKER(101),
   STORE_GOSSIP_STATE(102),
+  REPORT_SLOW_LINK(103),
+  MEASURE_BROKERS(104),
+  PROBE_WRITE_PATH(105),
 
   // The stored access policy.
   FETCH_ACCESS(107),

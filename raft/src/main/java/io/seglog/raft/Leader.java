@@ -155,11 +155,15 @@ public final class Leader {
     return elapsedTicks >= RaftTimeouts.UNREACHABLE_TICKS && !local.isQuorumReachable();
   }
 
-  /** Returns the highest index whose compaction forces no reachable member to need a snapshot. */
-  long getMaxCompactionIndex() {
+  /**
+   * Returns the highest index whose compaction forces no reachable member to need a further
+   * snapshot. Ignores the members that need entries from before {@code minIndex}.
+   */
+  long getMaxCompactionIndex(long minIndex) {
     return replicatorsByMember.entrySet().stream()
         .filter(entry -> local.contacts.findRecentState(entry.getKey()) != null)
         .mapToLong(entry -> entry.getValue().getSentIndex())
+        .filter(sentIndex -> sentIndex >= minIndex)
         .reduce(local.getAppliedIndex(), Math::min);
   }
 

@@ -385,7 +385,21 @@ public final class RaftNode {
     log.compactThrough(
         leader == null
             ? snapshot.getLastIndex()
-            : Math.clamp(leader.getMaxCompactionIndex(), previousIndex, snapshot.getLastIndex()));
+            : selectCompactionIndex(leader, previousIndex, snapshot));
+  }
+
+  /**
+   * Keeps the entries that members need since the previous snapshot, and older ones while they are
+   * smaller than a snapshot. A transfer then ends whenever the link is faster than the writes,
+   * however often low memory compacts the log.
+   */
+  private long selectCompactionIndex(
+      Leader currentLeader, long previousIndex, RaftSnapshot snapshot) {
+    long lastIndex = snapshot.getLastIndex();
+    long neededIndex = Math.min(lastIndex, currentLeader.getMaxCompactionIndex(log.getBaseIndex()));
+    return log.getSizeBytes(neededIndex, lastIndex) <= snapshot.getSizeBytes()
+        ? neededIndex
+        : Math.max(neededIndex, previousIndex);
   }
 
   private ShardMemberStatus describeMember(MemberId member) {

@@ -7,6 +7,8 @@ import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.Rejoin;
 import io.seglog.protocol.message.raft.SnapshotChunk;
 import io.seglog.protocol.message.raft.SnapshotHeader;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -49,10 +51,20 @@ public record RaftSnapshot(
     return chunks.stream().mapToLong(ByteString::size).sum();
   }
 
+  int countReceivedChunks(AppendRejection rejection) {
+    return rejection.getSnapshotIndex() == getLastIndex() ? rejection.getReceivedChunkCount() : 0;
+  }
+
+  /** Returns a copy whose first {@code chunkCount} chunks are empty, and so retain no memory. */
+  RaftSnapshot releaseChunks(int chunkCount) {
+    var remainingChunks = new ArrayList<>(chunks);
+    Collections.fill(remainingChunks.subList(0, chunkCount), ByteString.EMPTY);
+    return new RaftSnapshot(lastPosition, configuration, rejoins, remainingChunks);
+  }
+
   /** Returns the chunk that the sender of {@code rejection} needs next. */
   SnapshotChunk createNextChunk(AppendRejection rejection) {
-    int chunkIndex =
-        rejection.getSnapshotIndex() == getLastIndex() ? rejection.getReceivedChunkCount() : 0;
+    int chunkIndex = countReceivedChunks(rejection);
     return SnapshotChunk.newBuilder()
         .setHeader(toHeader())
         .setChunkIndex(chunkIndex)

@@ -26,6 +26,10 @@ final class Replicator {
   private long sentIndex;
   private long probeRound;
   private @Nullable RaftSnapshot snapshot;
+
+  /** The chunks of {@code snapshot} that the follower has received. Their memory holds the log. */
+  private int releasedChunkCount;
+
   private @Nullable SnapshotChunk dueChunk;
   private boolean heartbeatDue = true;
   private boolean snapshotRequested;
@@ -143,6 +147,7 @@ final class Replicator {
       local.requestSnapshot(encoded -> {
         snapshotRequested = false;
         snapshot = needsSnapshot() ? encoded : null;
+        releasedChunkCount = 0;
         requestHeartbeat();
       });
     }
@@ -153,10 +158,14 @@ final class Replicator {
    * until a snapshot is encoded; the follower then rejects a heartbeat.
    */
   private @Nullable SnapshotChunk selectNextChunk(AppendRejection rejection) {
-    if (snapshot == null || snapshot.getLastIndex() < log.getBaseIndex()) {
+    if (snapshot == null
+        || snapshot.getLastIndex() < log.getBaseIndex()
+        || snapshot.countReceivedChunks(rejection) < releasedChunkCount) {
       requestSnapshot();
       return null;
     }
+    releasedChunkCount = snapshot.countReceivedChunks(rejection);
+    snapshot = snapshot.releaseChunks(releasedChunkCount);
     return snapshot.createNextChunk(rejection);
   }
 

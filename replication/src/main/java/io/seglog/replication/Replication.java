@@ -106,11 +106,6 @@ public final class Replication {
     return followers.getReceivedBytes();
   }
 
-  /** Returns whether this loop's disk is far behind those of its followers. */
-  public boolean isDiskSlow() {
-    return leaders.isDiskSlow();
-  }
-
   /** Returns whether this loop has no memory to lead another range. */
   public boolean isAtRangeLimit() {
     return leaders.isAtRangeLimit();

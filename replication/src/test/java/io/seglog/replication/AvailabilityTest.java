@@ -59,17 +59,11 @@ final class AvailabilityTest {
   }
 
   @Test
-  void reportsSlowDiskOnlyWhileBothFollowersAreFaster() {
+  void commitsWithFollowersWhileLeaderDiskIsSlow() {
     Duration latency = Duration.ofMillis(430);
     leader.getDisk().setLatency(latency, latency);
     cluster.runForMillis(3000);
-    assertThat(leader.getReplication().isDiskSlow()).isTrue();
     assertThat(producer.getLongestStall()).isLessThan(Duration.ofMillis(50));
-
-    follower.getDisk().setLatency(latency, latency);
-    cluster.getBroker(2).getDisk().setLatency(latency, latency);
-    cluster.runForMillis(3000);
-    assertThat(leader.getReplication().isDiskSlow()).isFalse();
   }
 
   @ParameterizedTest

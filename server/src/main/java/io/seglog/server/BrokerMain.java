@@ -16,7 +16,6 @@ import io.seglog.runtime.system.PacketCounter;
 import io.seglog.runtime.system.SystemHost;
 import io.seglog.server.http.HttpListener;
 import io.seglog.server.operations.GracefulShutdown;
-import io.seglog.server.operations.ListenerProbe;
 import io.seglog.server.warmup.WarmUp;
 import io.seglog.storage.SegmentStores;
 import java.io.IOException;
@@ -77,7 +76,6 @@ public final class BrokerMain {
           haltWithMessage(EXIT_FAILURE, result.getFailure().getMessage());
         }
         HttpListener.startListener(result.getValue());
-        ListenerProbe.startProbes(result.getValue().controlLoop());
         if (BrokerConfig.getCoreCount(settings) > 1) {
           // The control loop has its own thread, whose bursts would delay the log's writer.
           result.getValue().getEventLoop().execute(BrokerMain::lowerThreadPriority);

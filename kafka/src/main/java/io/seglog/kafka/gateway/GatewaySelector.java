@@ -28,7 +28,9 @@ public record GatewaySelector(
    */
   public boolean shouldReleaseClient() {
     Member localMember = membership.getLocalMember();
-    return (localMember.state() != BrokerState.ACTIVE || localMember.load().getHasCutLink())
+    return (localMember.state() != BrokerState.ACTIVE
+            || localMember.isDegraded()
+            || localMember.load().getHasCutLink())
         && createFitnessOrder(listCandidates()).compare(selectGateway(), localMember) > 0;
   }
 
@@ -58,6 +60,7 @@ public record GatewaySelector(
         .thenComparing(member -> !member.load().getUnconnectable())
         .thenComparing(member -> member.state() == BrokerState.ACTIVE)
         .thenComparing(member -> member.liveness() == Liveness.ALIVE)
+        .thenComparing(member -> !member.isDegraded())
         .thenComparing(member -> !(avoidsCutLinks && member.load().getHasCutLink()));
   }
 }

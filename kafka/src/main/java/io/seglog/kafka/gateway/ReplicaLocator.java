@@ -11,7 +11,10 @@ import java.util.stream.Stream;
 public final class ReplicaLocator {
   private ReplicaLocator() {}
 
-  /** Returns the first replica of {@code route} that is alive and in {@code datacenter}. */
+  /**
+   * Returns the first replica of {@code route} that is alive, not degraded, and in {@code
+   * datacenter}.
+   */
   public static Optional<Integer> findReplicaId(
       Membership membership, Route route, String datacenter) {
     return Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())
@@ -19,6 +22,7 @@ public final class ReplicaLocator {
           Member replica = membership.findMember(brokerId);
           return replica != null
               && replica.liveness() == Liveness.ALIVE
+              && !replica.isDegraded()
               && replica.info().getDatacenter().equals(datacenter);
         })
         .findFirst();

@@ -19,9 +19,6 @@ public final class PlacementCosts {
 
   private static final double MIN_FREE_DISK_FRACTION = 0.01;
 
-  /** A broker that lacks CPU time stays a candidate, because all of them may. */
-  private static final double STARVATION_FACTOR = 100;
-
   private PlacementCosts() {}
 
   /** Returns 0 if {@code candidate} shares no data center, and so no rack, with any holder. */
@@ -43,15 +40,14 @@ public final class PlacementCosts {
     return computePenalty(member) * (BASE_BYTES_PER_SECOND + Math.max(0, bytesPerSecond));
   }
 
-  /** Returns the factor of at least 1 by which a full disk or starvation raises a broker's cost. */
+  /** Returns the factor of at least 1 by which a full disk raises a broker's cost. */
   static double computePenalty(Member member) {
     BrokerLoad load = member.load();
     double freeFraction =
         load.getTotalDiskBytes() > 0
             ? (double) load.getFreeDiskBytes() / load.getTotalDiskBytes()
             : 1;
-    return (load.getStarved() ? STARVATION_FACTOR : 1)
-        / Math.clamp(freeFraction, MIN_FREE_DISK_FRACTION, 1);
+    return 1 / Math.clamp(freeFraction, MIN_FREE_DISK_FRACTION, 1);
   }
 
   /**

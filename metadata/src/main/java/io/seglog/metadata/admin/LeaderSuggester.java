@@ -149,8 +149,7 @@ public final class LeaderSuggester {
   }
 
   private List<Member> listCandidates() {
-    List<Member> usable =
-        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
+    List<Member> usable = membership.listMembers().stream().filter(Member::acceptsLoad).toList();
     return usable.isEmpty() ? membership.listMembers() : usable;
   }
 }

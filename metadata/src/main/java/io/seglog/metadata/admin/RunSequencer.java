@@ -89,7 +89,7 @@ final class RunSequencer {
     ToIntFunction<Member> getWeight =
         member -> weightsByBroker.getOrDefault(member.getBrokerId(), 0);
     List<Member> candidates =
-        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
+        membership.listMembers().stream().filter(Member::acceptsLoad).toList();
     List<Integer> leaderIds =
         candidates.stream()
             .sorted(

@@ -215,7 +215,7 @@ public final class ShardHost {
     Member local = context.membership().getLocalMember();
     boolean lowPriority =
         stopping
-            || local.load().getStarved()
+            || local.isDegraded()
             || !isStorageHealthy()
             || local.state() != BrokerState.ACTIVE;
     replicas.onTick(tick, lowPriority);

@@ -130,7 +130,7 @@ final class CompactionPlanner {
             replica -> Stream.ofNullable(context.membership().findMember(replica.getBrokerId())))
         .filter(isReachable.and(Member::mayAcceptSegments))
         .findFirst()
-        .or(() -> selectMember(state, isReachable.and(Member::acceptsSegments)))
+        .or(() -> selectMember(state, isReachable.and(Member::acceptsLoad)))
         // Any broker can end a pass, whose output may be why none accepts segments.
         .or(() ->
             selectMember(

@@ -61,6 +61,7 @@ final class RangeLeaderAssigner {
     Member leader = context.membership().findMember(range.getLeaderId());
     return leader == null
         || !leader.mayAcceptSegments()
+        || leader.isDegraded()
         || failureCheck.hasFailed(leader, unreachableIds.contains(range.getLeaderId()));
   }
 
@@ -144,7 +145,7 @@ final class RangeLeaderAssigner {
             topic,
             unreachableIds,
             range -> needsLeader(range, unreachableIds),
-            Member::acceptsSegments);
+            Member::acceptsLoad);
     return moves.getMovesCount() > 0
         ? moves
         : planMoves(

@@ -76,7 +76,7 @@ final class RelaySelector {
     for (int brokerId : groupIds) {
       long score = Hashes.computeRendezvousScore(Hashes.mixBits(shardId + 1L), brokerId);
       Member member = score >= highestScore ? membership.findMember(brokerId) : null;
-      if (member != null && member.acceptsSegments()) {
+      if (member != null && member.acceptsLoad()) {
         relay = member;
         highestScore = score;
       }

@@ -21,6 +21,7 @@ final class FollowerOffer {
   private final int followerCount;
   private final boolean healthy;
   private final Colocation colocation;
+  private final boolean avoidsDegraded;
   private final List<Integer> currentPairIds;
 
   FollowerOffer(LeaderContext context, DecommissionPace decommissionPace) {
@@ -34,6 +35,7 @@ final class FollowerOffer {
     currentPairIds = planner.findCurrentPair().stream().map(Member::getBrokerId).toList();
     followerCount = followerIds.size();
     healthy = followerIds.stream().allMatch(id -> planner.findUsablePeer(id) != null);
+    avoidsDegraded = healthy && followerIds.stream().noneMatch(membership::isDegraded);
     colocation = domains.classifyReplicas(localBrokerId, followerIds);
   }
 
@@ -47,6 +49,7 @@ final class FollowerOffer {
     for (FollowerLink link : segment.listLinks()) {
       Member follower = membership.findMember(link.getFollower().getBrokerId());
       if (follower == null
+          || (avoidsDegraded && follower.isDegraded())
           || (planner.isLeaving(follower)
               && decommissionPace.isRollDue(follower, segment.getSegmentId().rangeId()))) {
         return true;

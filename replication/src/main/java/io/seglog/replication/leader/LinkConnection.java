@@ -182,6 +182,7 @@ final class LinkConnection {
     }
     if (acknowledgedEntryCount < timedEntryCount && timedEntryCount <= durableEntryCount) {
       pipeline.getPacer().recordRoundTrip(timedFrameNanos);
+      reportRoundTrip();
     }
     while (acknowledgedEntryCount < durableEntryCount && !closed) {
       SentEntry entry = unacknowledgedEntries.remove();
@@ -256,6 +257,9 @@ final class LinkConnection {
     if (++silentTicks >= silenceLimitTicks * slowdown) {
       return "it is silent";
     }
+    if (acknowledgedEntryCount < timedEntryCount) {
+      reportRoundTrip();
+    }
     if (measureLagTicks() >= timeouts.getFollowerLagTicks() * slowdown) {
       return "it lags by unacknowledgedBytes=" + unacknowledgedBytes;
     }
@@ -270,6 +274,10 @@ final class LinkConnection {
       context.health().reportSilence(link.getFollower());
     }
     return null;
+  }
+
+  private void reportRoundTrip() {
+    context.health().reportRoundTrip(link.getFollower(), getNanoTime() - timedFrameNanos);
   }
 
   /** Returns the age of the oldest unacknowledged entry. */
@@ -298,7 +306,8 @@ final class LinkConnection {
   private void updateThrottling() {
     boolean shouldThrottle =
         unacknowledgedBytes > pipeline.getBackpressureBytes()
-            && ticksSinceProgress < PROGRESS_TICKS;
+            && ticksSinceProgress < PROGRESS_TICKS
+            && !context.loop().membership().isDegraded(link.getFollower().getBrokerId());
     if (throttling != shouldThrottle) {
       throttling = shouldThrottle;
       pipeline.addThrottlingLinks(shouldThrottle ? 1 : -1);

@@ -32,6 +32,16 @@ public final class PeerHealth {
         || isInEffect(silencesByBrokerId.get(brokerId), brokerId);
   }
 
+  /**
+   * Reports the time from a frame to its durable acknowledgement, or the age of a frame that still
+   * awaits it. A long one makes other brokers measure both ends of the link.
+   */
+  public void reportRoundTrip(BrokerIdentity follower, long durationNanos) {
+    if (durationNanos >= Membership.MIN_SLOW_DELAY_NANOS) {
+      membership.reportSlowLink(follower.getBrokerId(), durationNanos);
+    }
+  }
+
   /** Excludes a peer for a few ticks. The caller repeats the report while the peer is silent. */
   public void reportSilence(BrokerIdentity peer) {
     excludePeer(silencesByBrokerId, peer, SILENCE_EXCLUSION_NANOS);

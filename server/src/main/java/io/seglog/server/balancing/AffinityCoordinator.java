@@ -124,7 +124,7 @@ final class AffinityCoordinator {
       group.removeLeaders(leader -> {
         Member member = membership.findMember(leader.brokerId());
         return member == null
-            || !member.acceptsSegments()
+            || !member.acceptsLoad()
             || getNanoTime() - leader.reportNanos() > REPORT_LIFETIME_NANOS;
       });
       return group.getLeaderCount() == 0;

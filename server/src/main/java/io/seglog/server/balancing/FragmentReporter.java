@@ -104,7 +104,7 @@ final class FragmentReporter {
 
   private void reportFragments() {
     List<Member> candidates =
-        membership.listMembers().stream().filter(Member::acceptsSegments).toList();
+        membership.listMembers().stream().filter(Member::acceptsLoad).toList();
     if (candidates.isEmpty()) {
       return;
     }

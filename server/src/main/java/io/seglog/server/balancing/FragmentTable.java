@@ -142,9 +142,8 @@ final class FragmentTable {
   List<RangeLoad> listUngroupedRanges(MoveLoadRequest request) {
     double fairLoad =
         computeMean(member -> (double) MovePlanner.getLoad(member, request.getRole()));
-    // Quiet ranges move only to give a nearly idle broker its share, or to relieve a starved one.
-    return request.getRequesterStarved()
-            || (double) request.getRequesterBytesPerSecond() < Shares.MAX_IDLE_LOAD * fairLoad
+    // Quiet ranges move only to give a nearly idle broker its share.
+    return (double) request.getRequesterBytesPerSecond() < Shares.MAX_IDLE_LOAD * fairLoad
         ? Stream.concat(unlabeled.getRanges().stream(), quiet.getRanges().stream()).toList()
         : unlabeled.getRanges();
   }
@@ -158,8 +157,7 @@ final class FragmentTable {
   /** The fragment with {@code retainedLabel} counts as settled. */
   LeaderCapacity computeCapacity(long retainedLabel) {
     Member local = membership.getLocalMember();
-    double settledShare =
-        quiet.getShare() + (double) local.load().getPenaltyBytesPerSecond() / computeMeanLoad();
+    double settledShare = quiet.getShare();
     double transientShare = 0;
     int settledRangeCount = 0;
     for (Fragment fragment : getFragments()) {
@@ -174,7 +172,7 @@ final class FragmentTable {
     double meanRangeCount =
         computeMean(member -> member.load().getActiveReplicaCount()) / MovePlanner.REPLICA_COUNT;
     int rangeLimit =
-        MovePlanner.acceptsLoad(local) && !membership.isMemoryExhausted()
+        local.acceptsLoad() && !membership.isMemoryExhausted()
             ? Math.max(MIN_RANGE_LIMIT, (int) (2 * meanRangeCount))
             : 0;
     return LeaderCapacity.newBuilder()
@@ -259,7 +257,7 @@ final class FragmentTable {
   private double computeMean(ToDoubleFunction<Member> value) {
     return Stream.concat(
             Stream.of(membership.getLocalMember()),
-            membership.getPlacement().listPeers().stream().filter(MovePlanner::acceptsLoad))
+            membership.getPlacement().listPeers().stream().filter(Member::acceptsLoad))
         .mapToDouble(value)
         .average()
         .orElseThrow();

@@ -108,7 +108,7 @@ final class LoadMover {
     List<Member> members =
         new ArrayList<>(
             brokerIds.stream().map(membership::findMember).filter(Objects::nonNull).toList());
-    if (request.getRole() == Role.LEADER && !request.getRequesterStarved()) {
+    if (request.getRole() == Role.LEADER) {
       members.removeIf(restartedBrokers::awaitsReconnects);
     }
     Collections.shuffle(members, broker.controlLoop().environment().random());

@@ -33,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class MovePlanner {
   static final int REPLICA_COUNT = 3;
 
-  /** Each roll costs a starved broker CPU time. */
-  private static final int MAX_STARVED_MOVE_COUNT = 4;
-
   /** A plan ends before the long tail of ranges that are this much colder than its first. */
   private static final int MAX_RATE_RATIO = 6;
 
@@ -84,10 +81,7 @@ final class MovePlanner {
       int maxRangeCount) {
     this.availableMoveCount = availableMoveCount;
     this.request = request;
-    maxMoveCount =
-        Math.min(
-            availableMoveCount,
-            request.getRequesterStarved() ? MAX_STARVED_MOVE_COUNT : maxRangeCount);
+    maxMoveCount = Math.min(availableMoveCount, maxRangeCount);
     this.recentMoves = recentMoves;
     for (Member member : members) {
       membersById.put(member.getBrokerId(), member);
@@ -96,22 +90,15 @@ final class MovePlanner {
     loadsByBroker.put(request.getRequesterId(), request.getRequesterBytesPerSecond());
     meanLoad =
         members.stream()
-            .filter(MovePlanner::acceptsLoad)
+            .filter(Member::acceptsLoad)
             .mapToLong(member -> getEstimatedLoad(member.getBrokerId()))
             .average()
             .orElse(0);
   }
 
-  /** Includes the broker's penalty, so that equal loads leave a slow broker less traffic. */
   static long getLoad(Member member, Role role) {
     BrokerLoad load = member.load();
-    return role == Role.LEADER
-        ? load.getLeaderBytesPerSecond() + load.getPenaltyBytesPerSecond()
-        : load.getWriteBytesPerSecond() + REPLICA_COUNT * load.getPenaltyBytesPerSecond();
-  }
-
-  static boolean acceptsLoad(Member member) {
-    return member.acceptsSegments() && !member.load().getStarved();
+    return role == Role.LEADER ? load.getLeaderBytesPerSecond() : load.getWriteBytesPerSecond();
   }
 
   List<RangeMover.Move> planMoves(Collection<Fragment> fragments, List<RangeLoad> unlabeledRanges) {
@@ -139,7 +126,7 @@ final class MovePlanner {
     candidates.removeIf(candidate -> candidate.range().bytesPerSecond() == 0);
     candidates.sort(Comparator.comparingLong(candidate -> -candidate.range().bytesPerSecond()));
     moveRanges(candidates, /* mayAddLinks= */ false);
-    if (request.getRole() == Role.LEADER && !request.getRequesterStarved()) {
+    if (request.getRole() == Role.LEADER) {
       // Splitting only the largest fragment adds the fewest links.
       candidates.stream()
           .map(Candidate::fragment)
@@ -156,7 +143,6 @@ final class MovePlanner {
   private boolean tryMoveFragment(Fragment fragment) {
     long rate = fragment.getRanges().stream().mapToLong(RangeLoad::bytesPerSecond).sum();
     if (request.getRole() != Role.LEADER
-        || request.getRequesterStarved()
         || !fragment.isMeasured()
         || moves.size() + fragment.getRanges().size() > availableMoveCount
         || rate
@@ -180,10 +166,7 @@ final class MovePlanner {
 
   private void moveRanges(List<Candidate> candidates, boolean mayAddLinks) {
 
-    long minRate =
-        request.getRequesterStarved()
-            ? 0
-            : Math.min(COLD_BYTES_PER_SECOND, getRemainingRate() / COLD_RANGES_PER_REQUEST);
+    long minRate = Math.min(COLD_BYTES_PER_SECOND, getRemainingRate() / COLD_RANGES_PER_REQUEST);
     for (Candidate candidate : candidates) {
       RangeLoad range = candidate.range();
       long rate = range.bytesPerSecond();
@@ -193,7 +176,7 @@ final class MovePlanner {
       // A range of twice the remaining rate would leave the requester no closer to its goal.
       if (rate >= 2 * getRemainingRate()
           || movedRangeIds.contains(range.rangeId())
-          || (!request.getRequesterStarved() && recentMoves.containsRange(range.rangeId()))) {
+          || recentMoves.containsRange(range.rangeId())) {
         continue;
       }
       IntPredicate isLinked = brokerId -> isLinked(candidate, brokerId);
@@ -228,9 +211,6 @@ final class MovePlanner {
   }
 
   private boolean shouldOpenLink(Substitution substitution) {
-    if (request.getRequesterStarved()) {
-      return true;
-    }
     // A busy leader asks for itself if its surplus lasts. After growth, many are briefly above the
     // band.
     boolean mayRelieveSource =
@@ -309,10 +289,9 @@ final class MovePlanner {
   private boolean reducesLoadImbalance(Substitution substitution, long rate) {
     long sourceLoad = getEstimatedLoad(substitution.sourceId());
     double difference = (double) (sourceLoad - getEstimatedLoad(substitution.destinationId()));
-    return request.getRequesterStarved()
-        || (keepsSourceLoaded(sourceLoad - rate)
-            && difference > ImbalanceDetector.computeTolerance(request.getRole(), sourceLoad)
-            && (double) rate <= MAX_SHARE_OF_DIFFERENCE * difference);
+    return keepsSourceLoaded(sourceLoad - rate)
+        && difference > ImbalanceDetector.computeTolerance(request.getRole(), sourceLoad)
+        && (double) rate <= MAX_SHARE_OF_DIFFERENCE * difference;
   }
 
   /** Several new brokers ask the same leader, which would then take load from others in turn. */
@@ -329,14 +308,14 @@ final class MovePlanner {
   private boolean isAllowed(Route route, Substitution substitution) {
     Member source = membersById.get(substitution.sourceId());
     Member destination = membersById.get(substitution.destinationId());
-    if (source == null || destination == null || !acceptsLoad(destination)) {
+    if (source == null || destination == null || !destination.acceptsLoad()) {
       return false;
     }
     if (request.getRole() == Role.LEADER) {
-      // Otherwise one linked broker would take all of a slow broker's load, and saturate in turn.
-      return request.getRequesterStarved()
-          || (double) getEstimatedLoad(destination.getBrokerId())
-              <= Shares.MAX_MERGING_LOAD * meanLoad;
+      // Otherwise one linked broker would take all of a busy broker's surplus, and saturate in
+      // turn.
+      return (double) getEstimatedLoad(destination.getBrokerId())
+          <= Shares.MAX_MERGING_LOAD * meanLoad;
     }
     List<BrokerInfo> others =
         Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())

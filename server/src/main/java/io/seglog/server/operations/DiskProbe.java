@@ -1,5 +1,6 @@
 package io.seglog.server.operations;
 
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.server.Broker;
@@ -38,6 +39,11 @@ final class DiskProbe {
   private static final List<String> PROBED_PATHS =
       List.of("identity", "identity-copy", "membership.hints", "producers-0");
 
+  /** Runs on the worker. */
+  private interface Step {
+    void run() throws IOException;
+  }
+
   private final Disk disk;
 
   /** Each may be a volume of its own. */
@@ -45,6 +51,7 @@ final class DiskProbe {
 
   private final Executor eventLoop;
   private final Executor worker;
+  private final Clock clock;
   private final long hungTimeoutNanos;
 
   /** Set at the start of each read or write, to which the timeout applies separately. */
@@ -56,6 +63,10 @@ final class DiskProbe {
   private final Map<String, String> readablePathsByDirectory = new HashMap<>();
   private int writtenDirectoryIndex;
 
+  /** The shorter of the last two write probes, which ignores a single slow one. */
+  private long syncNanos;
+
+  private long lastSyncNanos;
   private long sinceStartNanos;
   private long sinceProgressNanos;
   private boolean running;
@@ -66,11 +77,13 @@ final class DiskProbe {
       List<String> subdirectories,
       Executor eventLoop,
       Executor worker,
+      Clock clock,
       long hungTimeoutNanos) {
     this.disk = disk;
     this.subdirectories = subdirectories;
     this.eventLoop = eventLoop;
     this.worker = worker;
+    this.clock = clock;
     this.hungTimeoutNanos = hungTimeoutNanos;
   }
 
@@ -80,6 +93,7 @@ final class DiskProbe {
         BrokerContext.listSubdirectories(broker.dataLoops().size()),
         broker.getEventLoop(),
         broker.context().host().createWorker("disk-probe"),
+        broker.controlLoop().environment().clock(),
         broker.context().settings().getValue(StorageSettings.HUNG_TIMEOUT));
   }
 
@@ -91,12 +105,14 @@ final class DiskProbe {
       running = true;
       sinceStartNanos = 0;
       sinceProgressNanos = 0;
-      worker.execute(() -> {
-        IOException error = probeVolumes();
-        eventLoop.execute(() -> finishProbe(error));
-      });
+      runStep(this::readVolumes, this::startWriteProbe);
     }
     return getHealth() != SegmentStore.Health.HEALTHY;
+  }
+
+  /** Returns the recent duration of a synced write, which is known even if the stores are idle. */
+  long getSyncNanos() {
+    return syncNanos;
   }
 
   SegmentStore.Health getHealth() {
@@ -108,6 +124,29 @@ final class DiskProbe {
         : SegmentStore.Health.HEALTHY;
   }
 
+  private void startWriteProbe() {
+    long startNanos = clock.getNanoTime();
+    runStep(
+        this::writeNextVolume,
+        () -> {
+          long durationNanos = clock.getNanoTime() - startNanos;
+          syncNanos = Math.min(durationNanos, lastSyncNanos);
+          lastSyncNanos = durationNanos;
+          finishProbe(null);
+        });
+  }
+
+  private void runStep(Step step, Runnable onSuccess) {
+    worker.execute(() -> {
+      try {
+        step.run();
+        eventLoop.execute(onSuccess);
+      } catch (IOException e) {
+        eventLoop.execute(() -> finishProbe(e));
+      }
+    });
+  }
+
   private void finishProbe(@Nullable IOException error) {
     if (error != null && !failed) {
       LOG.warn("data directory {} has failed its probe: {}", disk, error.toString());
@@ -116,21 +155,19 @@ final class DiskProbe {
     failed = error != null;
   }
 
-  private @Nullable IOException probeVolumes() {
-    try {
-      if (PROBED_PATHS.stream().noneMatch(this::tryRead)) {
-        throw new IOException("none of paths=" + PROBED_PATHS + " is readable");
-      }
-      for (String directory : subdirectories) {
-        readAnyFile(directory);
-      }
-      // The index stays at a directory that fails.
-      writeAndRead(subdirectories.get(writtenDirectoryIndex));
-      writtenDirectoryIndex = (writtenDirectoryIndex + 1) % subdirectories.size();
-      return null;
-    } catch (IOException e) {
-      return e;
+  private void readVolumes() throws IOException {
+    if (PROBED_PATHS.stream().noneMatch(this::tryRead)) {
+      throw new IOException("none of paths=" + PROBED_PATHS + " is readable");
     }
+    for (String directory : subdirectories) {
+      readAnyFile(directory);
+    }
+  }
+
+  /** The index stays at a directory that fails. */
+  private void writeNextVolume() throws IOException {
+    writeAndRead(subdirectories.get(writtenDirectoryIndex));
+    writtenDirectoryIndex = (writtenDirectoryIndex + 1) % subdirectories.size();
   }
 
   private void readAnyFile(String directory) throws IOException {

@@ -17,6 +17,7 @@ import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.runtime.rpc.PeerProtocol;
 import io.seglog.runtime.rpc.RefusedBrokers;
+import io.seglog.server.degradation.DegradationReport;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -221,16 +222,21 @@ final class HealthReport {
         member -> member.liveness() != Liveness.ALIVE,
         "unreachable brokers: ",
         "restart each; if its disk is gone for good, run: seglog broker declare-lost ID");
+    membership.listMembers().stream()
+        .filter(member -> !member.isDead() && member.isDegraded())
+        .limit(MAX_LISTED_ID_COUNT)
+        .map(DegradationReport::createProblem)
+        .forEach(health::addProblems);
     addBrokerProblem(
         member -> !member.isDead() && member.load().getAccessPolicyLags(),
         "brokers that may lack changes of users, access rules or quotas: ",
         "restore their network and the shards; if a shard was recovered, run: seglog access list");
     addBrokerProblem(
         member -> !member.isDead() && member.load().getUnconnectable(),
-        "brokers that cannot connect to their own address: ",
+        "brokers to which their peers cannot connect: ",
         "check the certificate's expiry, the firewall and the log of each");
     addBrokerProblem(
-        member -> !member.isDead() && Member.refusesSegmentsForStorage(member.load()),
+        member -> !member.isDead() && member.load().getRefusesSegments(),
         "brokers with a nearly full, hung or failed disk: ",
         "run: seglog broker status ID; then free space, or replace the disk and restart the"
             + " broker");

@@ -11,7 +11,6 @@ import java.util.function.Consumer;
 /** A snapshot of one data loop, taken on that loop. */
 record LoopStatus(
     SegmentStore.Health health,
-    boolean diskSlow,
     boolean atRangeLimit,
     long freeBytes,
     long totalBytes,
@@ -37,7 +36,6 @@ record LoopStatus(
     Replication replication = loop.replication();
     return new LoopStatus(
         store.getHealth(),
-        replication.isDiskSlow(),
         replication.isAtRangeLimit(),
         store.getFreeBytes(),
         store.getTotalBytes(),

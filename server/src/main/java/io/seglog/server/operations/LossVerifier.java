@@ -162,9 +162,7 @@ record LossVerifier(MembershipService membership, BrokerCaller caller) {
   /** A failed Raft journal only refuses segments. */
   private static boolean isDiskDown(BrokerLoad load) {
     return load.getStorageDown()
-        || (Member.refusesSegmentsForStorage(load)
-            && !load.getDiskFull()
-            && !load.getMemoryExhausted());
+        || (load.getRefusesSegments() && !load.getDiskFull() && !load.getMemoryExhausted());
   }
 
   private static Result<Empty> createRunningResult(int brokerId) {

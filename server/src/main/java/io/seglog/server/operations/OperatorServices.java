@@ -76,8 +76,16 @@ public final class OperatorServices {
         () -> broker.isReady() ? 1 : 0);
     metrics.registerGauge(
         "refuses_segments",
-        "1 if the disk is nearly full, hung or failed, or the broker accepts no new connections.",
+        "1 if the disk is nearly full, hung or failed.",
         () -> load.get().getRefusesSegments() ? 1 : 0);
+    metrics.registerGauge(
+        "degraded",
+        "1 while peers find this broker much slower than others, or cannot connect to it.",
+        () -> load.get().hasDegradation() ? 1 : 0);
+    metrics.registerGauge(
+        "degraded_delay_milliseconds",
+        "The delay that peers last measured for this broker while it is degraded, and otherwise 0.",
+        () -> load.get().getDegradation().getDelayMillis());
     metrics.registerGauge(
         "disk_free_bytes",
         "Free and reusable space for the data directory.",

@@ -27,7 +27,6 @@ class MovePlannerTest {
 
   private final RecentMoves recentMoves =
       new RecentMoves(new Simulator(1).createEnvironment("host").clock());
-  private boolean requesterStarved;
   private int availableMoveCount = 128;
   private List<Integer> followerIds = List.of(1, 2);
 
@@ -73,14 +72,6 @@ class MovePlannerTest {
   }
 
   @Test
-  void movesLoadOfStarvedBrokerToBusierOnes() {
-    requesterStarved = true;
-    assertThat(planMoves(Role.LEADER, 0, -1000, List.of(300, 900, 800), 200, 100))
-        .extracting(move -> move.target().leaderId())
-        .containsExactly(2, 1);
-  }
-
-  @Test
   void shedsOverloadedFollowerUntilItsSubstituteIsAsBusy() {
     assertThat(
             planMoves(
@@ -97,7 +88,6 @@ class MovePlannerTest {
             .setRole(role)
             .setRequesterId(requesterId)
             .setRequesterBytesPerSecond(RATE_UNIT * loads.get(requesterId))
-            .setRequesterStarved(requesterStarved)
             .setChangeBytesPerSecond(RATE_UNIT * change);
     Route route = Route.newBuilder().addAllFollowerIds(followerIds).build();
     return new MovePlanner(

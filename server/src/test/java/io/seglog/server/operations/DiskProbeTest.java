@@ -3,6 +3,7 @@ package io.seglog.server.operations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.simulated.Simulator;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.storage.SegmentStore;
 import java.io.IOException;
@@ -42,6 +43,7 @@ class DiskProbeTest {
               SUBDIRECTORIES,
               Runnable::run,
               Runnable::run,
+              new Simulator(1).createEnvironment("host").clock(),
               6 * SAMPLE_NANOS);
 
       assertThat(probe.sampleFailure(4 * SAMPLE_NANOS)).isFalse();

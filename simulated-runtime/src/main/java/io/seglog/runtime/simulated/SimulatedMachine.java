@@ -27,6 +27,7 @@ public final class SimulatedMachine {
   private long earlierDriftNanos;
   private long epochOriginMillis = INITIAL_EPOCH_MILLIS;
   private long networkDelayNanos;
+  private final NetworkInterface networkInterface = new NetworkInterface();
 
   SimulatedMachine(Simulator simulator, String hostName) {
     this.simulator = simulator;
@@ -94,6 +95,10 @@ public final class SimulatedMachine {
   /** Moves the wall clock by {@code offset}, which may be negative. */
   public void shiftWallClock(Duration offset) {
     epochOriginMillis += offset.toMillis();
+  }
+
+  public NetworkInterface getNetworkInterface() {
+    return networkInterface;
   }
 
   /** Adds {@code delay} to each packet that this machine sends to or receives from another. */

@@ -154,11 +154,18 @@ public final class SimulatedNetwork {
         : latencyNanos + source.getNetworkDelayNanos() + destination.getNetworkDelayNanos();
   }
 
+  boolean drawLoss(SimulatedMachine source, SimulatedMachine destination) {
+    return !source.equals(destination)
+        && (source.getNetworkInterface().drawLoss(random)
+            || destination.getNetworkInterface().drawLoss(random));
+  }
+
   void sendDatagram(SimulatedMachine source, int sourcePort, Address address, byte[] payload) {
     SimulatedMachine destination = findMachine(address.host());
     if (destination == null
         || !isReachable(source, destination)
-        || random.nextDouble() < lossProbability) {
+        || random.nextDouble() < lossProbability
+        || drawLoss(source, destination)) {
       return;
     }
     var sender = new Address(source.getHostName(), sourcePort);

@@ -40,10 +40,18 @@ final class TcpStream {
   long sendFrames(Queue<byte[]> frames) {
     long previousBytes = unreadBytes;
     long latencyNanos = drawLatencyNanos();
+    if (network.drawLoss(sender.getMachine(), receiver.getMachine())) {
+      latencyNanos += MIN_RETRANSMISSION_NANOS;
+    }
     while (!frames.isEmpty() && unreadBytes < WINDOW_BYTES) {
       byte[] payload = frames.remove();
       unreadBytes += Connection.LENGTH_PREFIX_BYTES + payload.length;
-      sendPacket(latencyNanos, payload);
+      long queueNanos =
+          receiver
+              .getMachine()
+              .getNetworkInterface()
+              .enqueueFrame(simulator.getNanoTime(), payload.length, unreadBytes);
+      sendPacket(latencyNanos + queueNanos, payload);
     }
     if (!frames.isEmpty() && receiver.isClosed()) {
       // A zero-window probe, which is retransmitted until the receiver's kernel resets it.

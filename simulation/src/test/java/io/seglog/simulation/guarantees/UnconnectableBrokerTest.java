@@ -10,7 +10,6 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.Problem;
 import io.seglog.server.ControlLoop;
-import io.seglog.server.operations.ListenerProbe;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -82,7 +82,7 @@ class UnconnectableBrokerTest {
   }
 
   @Test
-  void refusesSegmentsOnlyWhileMostBrokersCanTakeThem() {
+  void handsOverLoadOnlyWhileMostBrokersCanTakeIt() {
     var fixture = createProbingCluster();
     var membership =
         fixture
@@ -96,45 +96,52 @@ class UnconnectableBrokerTest {
 
     setSynDropped(fixture, 0, true);
     assertThat(membership.listMembers())
-        .map(Member::acceptsSegments)
+        .map(Member::acceptsLoad)
         .containsExactly(false, true, true);
 
     setSynDropped(fixture, 1, true);
-    assertThat(membership.listMembers()).allMatch(Member::acceptsSegments);
+    assertThat(membership.listMembers()).allMatch(Member::acceptsLoad);
 
     setSynDropped(fixture, 0, false);
     assertThat(membership.listMembers())
-        .map(Member::acceptsSegments)
+        .map(Member::acceptsLoad)
         .containsExactly(true, false, true);
   }
 
   @Test
   void keepsRangesIfAllBrokersBecomeUnconnectableAtOnce() {
-    var fixture = new ClusterFixture(3, settings -> settings);
-    var controlLoops =
-        fixture.cluster.getBrokers().stream()
-            .map(broker -> broker.findInstance().orElseThrow().controlLoop())
-            .toList();
-    for (ControlLoop control : controlLoops) {
-      ListenerProbe.startProbes(control);
-      fixture.runSeconds(3);
-    }
-
+    var fixture = createProbingCluster();
     for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
       fixture.simulator.getNetwork().setSynDropped(broker.getMachine().getHostName(), true);
     }
 
-    var membership = controlLoops.getFirst().membership();
+    var membership = fixture.cluster.getBrokers().getFirst().findMembership().orElseThrow();
     for (int second = 0; second < 60; second++) {
       fixture.runSeconds(1);
-      assertThat(membership.listMembers()).allMatch(Member::acceptsSegments);
+      assertThat(membership.listMembers()).allMatch(Member::acceptsLoad);
     }
     assertThat(membership.listMembers()).allMatch(member -> member.load().getUnconnectable());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+  void keepsShardQuorumAfterAnotherBrokerCrashes(int unconnectableId, int crashedId) {
+    var fixture = createProbingCluster();
+    TopicId topicId = TopicId.fromKey(fixture.createTopic("other").getTopicId());
+    setSynDropped(fixture, unconnectableId, true);
+
+    fixture.cluster.findBroker(crashedId).orElseThrow().getMachine().killProcess();
+
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      if (broker.getId() != crashedId) {
+        requireLookup(fixture, broker.findInstance().orElseThrow().controlLoop(), topicId);
+      }
+    }
+  }
+
   @Test
   @ExpectedToFail(
-      value = "the segment has no replica on the unconnectable broker",
+      value = "the other survivor cannot open a link to the unconnectable broker",
       withExceptions = AssertionError.class)
   void recoversRangeOfCrashedLeaderWhileThirdBrokerIsUnconnectable() {
     var fixture = createProbingCluster();
@@ -151,7 +158,6 @@ class UnconnectableBrokerTest {
 
   /** A Kafka client connects to the coordinator, while any broker forwards native requests. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void namesConnectableCoordinatorToKafkaClient() {
     var fixture = createProbingCluster();
     int coordinatorId = findCoordinatorId(fixture, 0);
@@ -174,15 +180,10 @@ class UnconnectableBrokerTest {
     return ((FindCoordinatorResponseData) client.callApi(request, 3)).nodeId();
   }
 
-  /** Starts the probes, as the main method of a real broker does. */
+  /** Waits until each broker has a connection to its observers. */
   private static ClusterFixture createProbingCluster() {
     var fixture = new ClusterFixture(3, settings -> settings);
-    fixture
-        .cluster
-        .getBrokers()
-        .forEach(
-            broker -> ListenerProbe.startProbes(broker.findInstance().orElseThrow().controlLoop()));
-    fixture.runSeconds(1);
+    fixture.runSeconds(20);
     return fixture;
   }
 

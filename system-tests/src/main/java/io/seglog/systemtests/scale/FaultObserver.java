@@ -24,7 +24,7 @@ final class FaultObserver {
           "shard_reads",
           "shard_commands",
           "gossip_refutations",
-          "cpu_starvations");
+          "degradations");
 
   private FaultObserver() {}
 

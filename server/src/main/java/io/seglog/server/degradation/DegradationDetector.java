@@ -1,0 +1,229 @@
+package io.seglog.server.degradation;
+
+import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
+import io.seglog.membership.gossip.MembershipService;
+import io.seglog.protocol.message.BrokerLoad;
+import io.seglog.protocol.message.Degradation;
+import io.seglog.protocol.message.ReportSlowLinkRequest;
+import io.seglog.runtime.Clock;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.server.Broker;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when the local broker's observers measure it, and applies their verdict. A slow
+ * replication link does not show which end causes it, so it only starts measurements of both.
+ */
+public final class DegradationDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(DegradationDetector.class);
+
+  /** Each of three observers is called before its pooled connection is idle for 30 s. */
+  private static final long SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** The pause between measurements of a broker that is degraded or unconnectable. */
+  private static final long MEASUREMENT_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A link must be this much slower than before the last measurements to start one at once. */
+  private static final double LINK_DELAY_GROWTH = 1.5;
+
+  /** Balancing gets this many measurements to relieve a leader that is slow from its own load. */
+  private static final int BUSY_LEADER_SLOW_COUNT = 10;
+
+  private static final int BUSY_LEADER_FACTOR = 2;
+  private static final long MIN_BUSY_BYTES_PER_SECOND = 1 << 20;
+
+  /** Of a broker and its peers, at most one in this many is degraded. */
+  private static final int DEGRADED_SHARE_DIVISOR = 3;
+
+  private final RpcNode rpc;
+  private final MembershipService membership;
+  private final Clock clock;
+  private final ObserverPanel panel;
+  private final DegradedState state;
+  private final LongAdder degradationCount;
+  private final LongAdder measurementCount;
+  private boolean measuring;
+  private long lastEndNanos;
+  private int consecutiveSlowCount;
+
+  /** The longest delay of a link of this broker since the last series of measurements started. */
+  private long linkDelayNanos;
+
+  /** The smoothed {@code linkDelayNanos} of the earlier series. */
+  private long toleratedLinkDelayNanos;
+
+  /** {@code syncNanos} returns the recent duration of a synced write to the local disk. */
+  public DegradationDetector(Broker broker, LongSupplier syncNanos) {
+    rpc = broker.controlLoop().rpc();
+    membership = broker.controlLoop().membership();
+    clock = rpc.getEnvironment().clock();
+    panel = new ObserverPanel(rpc, membership);
+    state = new DegradedState(clock);
+    lastEndNanos = clock.getNanoTime();
+    degradationCount =
+        rpc.getEnvironment()
+            .metrics()
+            .registerCounter("degradations", "Times that this broker became degraded.");
+    measurementCount =
+        rpc.getEnvironment()
+            .metrics()
+            .registerCounter(
+                "degradation_measurements", "Times that all observers measured this broker.");
+    ProbeService.registerMethods(broker, syncNanos);
+    rpc.registerNotice(
+        DegradationMethods.REPORT_SLOW_LINK, request -> recordLinkDelay(request.getDelayNanos()));
+  }
+
+  /** Starts a measurement if one is due, and writes the current verdict to {@code load}. */
+  public void sampleDegradation(BrokerLoad.Builder load) {
+    membership.takeSlowLinkDelays().forEach(this::reportSlowLink);
+    if (state.getDegradation() != null && !canPeersTakeLoad()) {
+      LOG.info("This broker takes load again, because too few other brokers can.");
+      state.clearDegradation();
+    }
+    if (!measuring && membership.isReady()) {
+      startMeasurementIfDue();
+    }
+    load.setUnconnectable(panel.hasMajority(ObserverHistory::isUnconnectable));
+    if (state.getDegradation() != null) {
+      load.setDegradation(state.getDegradation());
+    }
+  }
+
+  private void reportSlowLink(int followerId, long delayNanos) {
+    Member follower = membership.findMember(followerId);
+    if (follower != null
+        && follower.acceptsLoad()
+        && delayNanos >= panel.getMaxDistanceNanos() + Membership.MIN_SLOW_DELAY_NANOS) {
+      recordLinkDelay(delayNanos);
+      rpc.call(
+          Endpoint.ofControlLoop(follower.info()),
+          DegradationMethods.REPORT_SLOW_LINK,
+          ReportSlowLinkRequest.newBuilder().setDelayNanos(delayNanos).build(),
+          ProbeSeries.TIMEOUT_NANOS,
+          _ -> {});
+    }
+  }
+
+  private void recordLinkDelay(long delayNanos) {
+    linkDelayNanos = Math.max(linkDelayNanos, delayNanos);
+  }
+
+  private void startMeasurementIfDue() {
+    long pauseNanos = clock.getNanoTime() - lastEndNanos;
+    if (state.getDegradation() != null || panel.hasMajority(ObserverHistory::isUnconnectable)) {
+      if (pauseNanos >= MEASUREMENT_PAUSE_NANOS) {
+        measureBroker();
+      }
+    } else if (!state.isSuppressed()
+        && (double) linkDelayNanos > LINK_DELAY_GROWTH * (double) toleratedLinkDelayNanos) {
+      startSeries();
+      measureBroker();
+    } else if (pauseNanos >= SCREENING_INTERVAL_NANOS) {
+      boolean hasSlowLink = linkDelayNanos > 0;
+      startSeries();
+      panel.screenBroker(
+          /* singleProbe= */ !hasSlowLink,
+          isSuspect -> {
+            if (isSuspect) {
+              measureBroker();
+            } else {
+              endMeasurements();
+            }
+          });
+    }
+  }
+
+  private void startSeries() {
+    measuring = true;
+    consecutiveSlowCount = 0;
+    toleratedLinkDelayNanos = (toleratedLinkDelayNanos + linkDelayNanos) / 2;
+    linkDelayNanos = 0;
+    panel.clearSamples();
+  }
+
+  private void measureBroker() {
+    measuring = true;
+    measurementCount.increment();
+    panel.measureBroker(isSuspect -> {
+      consecutiveSlowCount = isSuspect ? consecutiveSlowCount + 1 : 0;
+      applyVerdict();
+      if (isSuspect
+          && state.getDegradation() == null
+          && consecutiveSlowCount < BUSY_LEADER_SLOW_COUNT) {
+        measureBroker();
+      } else {
+        endMeasurements();
+      }
+    });
+  }
+
+  private void endMeasurements() {
+    measuring = false;
+    lastEndNanos = clock.getNanoTime();
+  }
+
+  private void applyVerdict() {
+    Degradation current = state.getDegradation();
+    if (panel.hasMajority(ObserverHistory::isSlow)) {
+      if (current != null || mayBecomeDegraded()) {
+        state.setDegradation(panel.describeDegradation());
+        if (current == null) {
+          degradationCount.increment();
+          LOG.warn(
+              "This broker is degraded, and hands over its load: {}",
+              DegradationReport.formatEvidence(panel.describeDegradation()));
+        }
+      }
+    } else if (current != null && panel.hasMajority(ObserverHistory::isNormal)) {
+      long delayNanos = TimeUnit.MILLISECONDS.toNanos(current.getDelayMillis());
+      if (panel.hasMajority(history -> history.areReferencesSlowerThan(delayNanos / 2))) {
+        LOG.info("This broker takes load again, because others have become as slow as it was.");
+        state.suppressDegradation();
+      } else if (state.hasHoldExpired()) {
+        LOG.info("This broker is no longer degraded.");
+        state.clearDegradation();
+      }
+    }
+  }
+
+  private boolean mayBecomeDegraded() {
+    return !state.isSuppressed()
+        && canPeersTakeLoad()
+        && (consecutiveSlowCount >= BUSY_LEADER_SLOW_COUNT || !isBusyLeader());
+  }
+
+  private boolean isBusyLeader() {
+    double meanBytesPerSecond =
+        membership.getPlacement().listPeers().stream()
+            .filter(Member::acceptsLoad)
+            .mapToLong(peer -> peer.load().getLeaderBytesPerSecond())
+            .average()
+            .orElse(0);
+    return (double) membership.getLocalMember().load().getLeaderBytesPerSecond()
+        > Math.max(MIN_BUSY_BYTES_PER_SECOND, BUSY_LEADER_FACTOR * meanBytesPerSecond);
+  }
+
+  /** If too many brokers become degraded at once, those with the lowest ids stay so. */
+  private boolean canPeersTakeLoad() {
+    int localId = membership.getLocalMember().getBrokerId();
+    List<Member> peers = membership.getPlacement().listPeers();
+    long impairedCount =
+        peers.stream()
+            .filter(peer -> !peer.isDead())
+            .filter(peer ->
+                peer.isDegraded()
+                    ? state.getDegradation() == null || peer.getBrokerId() < localId
+                    : peer.load().getUnconnectable())
+            .count();
+    return DEGRADED_SHARE_DIVISOR * (impairedCount + 1) <= peers.size() + 1
+        && peers.stream().anyMatch(peer -> peer.mayAcceptSegments() && !peer.isDegraded());
+  }
+}

@@ -1,0 +1,106 @@
+package io.seglog.server.degradation;
+
+import io.seglog.membership.Membership;
+import io.seglog.protocol.message.MeasureBrokersResponse;
+import io.seglog.protocol.message.ProbeSummary;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+
+/** The latest measurements of the local broker by one observer, and the rule that judges them. */
+final class ObserverHistory {
+  static final int SAMPLE_COUNT = 3;
+  private static final int SLOW_FACTOR = 3;
+
+  /** A permanently longer route becomes the distance at this rate per measurement. */
+  private static final long DISTANCE_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+  /** One measurement. Delays exclude the network distance. */
+  record Sample(long delayNanos, long writeWaitNanos, long referenceNanos, boolean unconnectable) {
+    boolean isSlow() {
+      return exceedsReference(delayNanos, referenceNanos);
+    }
+  }
+
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private long distanceNanos = ProbeSeries.TIMEOUT_NANOS;
+
+  /**
+   * Converts a measurement, and updates the distance. With {@code isEquallyDistant}, the distance
+   * of the reference broker is also the local one's, whose own could include a standing queue.
+   */
+  Sample createSample(MeasureBrokersResponse measurement, boolean isEquallyDistant) {
+    ProbeSummary subject = measurement.getSubject();
+    ProbeSummary reference = measurement.getReference();
+    if (isEquallyDistant && reference.getDistanceNanos() > 0) {
+      distanceNanos = reference.getDistanceNanos();
+    } else if (subject.getDistanceNanos() > 0) {
+      distanceNanos = Math.min(subject.getDistanceNanos(), distanceNanos + DISTANCE_DRIFT_NANOS);
+    }
+    return new Sample(
+        Math.max(0, subject.getDelayNanos() - getDistanceNanos()),
+        subject.getWriteWaitNanos(),
+        Math.max(
+            reference.getDelayNanos() - reference.getDistanceNanos(),
+            measurement.getObserver().getDelayNanos()),
+        subject.getUnconnectable());
+  }
+
+  void addSample(Sample sample) {
+    samples.addLast(sample);
+    if (samples.size() > SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+  }
+
+  void clearSamples() {
+    samples.clear();
+  }
+
+  /** Returns 0 until a probe has succeeded. */
+  long getDistanceNanos() {
+    return distanceNanos == ProbeSeries.TIMEOUT_NANOS ? 0 : distanceNanos;
+  }
+
+  /**
+   * Returns whether the local broker's best sample is much slower than the reference's worst. Loss
+   * or pauses that affect all brokers at random rarely separate the two that far.
+   */
+  boolean isSlow() {
+    return isFull() && exceedsReference(findBestSample().delayNanos(), getMaxReferenceNanos());
+  }
+
+  boolean isNormal() {
+    return isFull() && samples.stream().noneMatch(Sample::isSlow);
+  }
+
+  boolean isUnconnectable() {
+    return isFull() && samples.stream().allMatch(Sample::unconnectable);
+  }
+
+  boolean isLatestSampleSuspect() {
+    return !samples.isEmpty() && (samples.getLast().isSlow() || samples.getLast().unconnectable());
+  }
+
+  boolean areReferencesSlowerThan(long delayNanos) {
+    return isFull() && samples.stream().allMatch(sample -> sample.referenceNanos() > delayNanos);
+  }
+
+  Sample findBestSample() {
+    return Collections.min(samples, Comparator.comparingLong(Sample::delayNanos));
+  }
+
+  long getMaxReferenceNanos() {
+    return samples.stream().mapToLong(Sample::referenceNanos).max().orElseThrow();
+  }
+
+  private boolean isFull() {
+    return samples.size() == SAMPLE_COUNT;
+  }
+
+  private static boolean exceedsReference(long delayNanos, long referenceNanos) {
+    return delayNanos > SLOW_FACTOR * referenceNanos + Membership.MIN_SLOW_DELAY_NANOS;
+  }
+}

@@ -1,0 +1,283 @@
+package io.seglog.simulation.guarantees;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.producer.ProducerConfig;
+import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
+import io.seglog.client.producer.SendCallback;
+import io.seglog.membership.Member;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.Problem;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A broker that is alive but slow loses its load and is named, and no other broker is. */
+class GrayFailureTest {
+  private static final int SHARD_COUNT = 6;
+  private static final int RANGE_COUNT = 36;
+  private static final int RECORDS_PER_SECOND = 200;
+  private static final int VALUE_BYTES = 2000;
+
+  enum Fault {
+    DISK(broker -> setDiskLatency(broker, Duration.ofMillis(80))),
+    CPU(broker -> broker.getMachine().getCpu().setCoreCount(0.05)),
+    PACKET_LOSS(broker -> broker.getMachine().getNetworkInterface().setLossProbability(0.05)),
+    // As a link of 8 Mbit/s, this carries less than half of the broker's traffic.
+    NARROW_LINK(
+        broker -> broker.getMachine().getNetworkInterface().setInboundBytesPerSecond(120_000)),
+    LINK_DELAY(broker -> broker.getMachine().setNetworkDelay(Duration.ofMillis(40)));
+
+    @SuppressWarnings("ImmutableEnumChecker") // Each is a lambda without state.
+    private final Consumer<SimulatedBroker> injection;
+
+    Fault(Consumer<SimulatedBroker> injection) {
+      this.injection = injection;
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "DISK, 6",
+    "CPU, 6",
+    "PACKET_LOSS, 6",
+    "NARROW_LINK, 6",
+    "LINK_DELAY, 6",
+    "DISK, 3",
+    "PACKET_LOSS, 3",
+    "NARROW_LINK, 3",
+    "LINK_DELAY, 3"
+  })
+  void restoresLatencyWithinTenSecondsAndNamesOnlySlowBroker(Fault fault, int brokerCount) {
+    var workload = new Workload(brokerCount);
+    long controlNanos = workload.measureP99Nanos(3);
+    SimulatedBroker slowBroker = workload.findBusiestLeader();
+
+    fault.injection.accept(slowBroker);
+    workload.runLoad(10);
+
+    assertThat(workload.listDegradedIds()).containsExactly(slowBroker.getId());
+    assertThat(workload.measureP99Nanos(5)).isLessThan(2 * controlNanos);
+    assertThat(workload.fixture.getHealth().getProblemsList())
+        .map(Problem::getDescription)
+        .anyMatch(text ->
+            text.matches(
+                "broker %d is degraded.* a delay of \\d+ ms.*".formatted(slowBroker.getId())));
+    assertThat(ClusterFixture.getMetric(slowBroker, "degraded")).isEqualTo(1);
+    assertThat(
+            IntStream.range(0, SHARD_COUNT).map(id -> workload.fixture.getShard(id).getLeaderId()))
+        .doesNotContain(slowBroker.getId());
+    if (brokerCount > 3) {
+      assertThat(
+              slowBroker
+                  .findMembership()
+                  .orElseThrow()
+                  .getLocalMember()
+                  .load()
+                  .getActiveReplicaCount())
+          .isZero();
+    }
+    assertThat(workload.fixture.sumCounter("degradations")).isEqualTo(1);
+    assertThat(workload.fixture.appendFailures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "PACKET_LOSS", "LINK_DELAY"})
+  void blamesNoBrokerForFaultOfItsWholeDatacenter(Fault fault) {
+    var workload = new Workload(6);
+    workload.listBrokers().stream()
+        .filter(broker -> broker.getId() % 3 == 0)
+        .forEach(fault.injection);
+    workload.runLoad(30);
+
+    assertThat(workload.fixture.sumCounter("degradations")).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "CPU", "PACKET_LOSS"})
+  void blamesNoBrokerForFaultOfAll(Fault fault) {
+    var workload = new Workload(6);
+    workload.listBrokers().forEach(fault.injection);
+    workload.runLoad(30);
+
+    assertThat(workload.fixture.sumCounter("degradations")).isZero();
+  }
+
+  @Test
+  void blamesNoBrokerForItsDistance() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    fixture.cluster.getBrokers().getFirst().getMachine().setNetworkDelay(Duration.ofMillis(40));
+    long initialMeasurementCount = 0;
+    for (int second = 0; second < 90; second++) {
+      // The first frames of a link also wait for its connection, and distances are not yet known.
+      if (second == 30) {
+        initialMeasurementCount = fixture.sumCounter("degradation_measurements");
+      }
+      fixture.appendRecords(5);
+      fixture.runSeconds(1);
+    }
+
+    assertThat(fixture.sumCounter("degradations")).isZero();
+    assertThat(fixture.sumCounter("degradation_measurements")).isEqualTo(initialMeasurementCount);
+  }
+
+  @Test
+  void blamesNoBrokerForSinglePauses() {
+    var workload = new Workload(6);
+    List<SimulatedBroker> pausedBrokers = List.of(workload.findBusiestLeader());
+    for (int i = 0; i < 6; i++) {
+      ClusterFixture.setPaused(pausedBrokers, true);
+      workload.fixture.simulator.runFor(Duration.ofMillis(300));
+      ClusterFixture.setPaused(pausedBrokers, false);
+      workload.runLoad(3);
+    }
+
+    assertThat(workload.fixture.sumCounter("degradations")).isZero();
+  }
+
+  @Test
+  void degradesAtMostOneThirdOfBrokers() {
+    var fixture = new ClusterFixture(6, settings -> settings);
+    fixture.cluster.getBrokers().subList(0, 3).forEach(Fault.DISK.injection);
+    fixture.runSeconds(60);
+
+    assertThat(listDegradedIds(fixture)).hasSize(2).isSubsetOf(0, 1, 2);
+  }
+
+  @Test
+  void returnsLoadOnlyAfterFaultAndHoldTimeHaveEnded() {
+    var fixture = new ClusterFixture(6, settings -> settings);
+    SimulatedBroker broker = fixture.cluster.getBrokers().getFirst();
+    Fault.DISK.injection.accept(broker);
+    fixture.runSeconds(120);
+    assertThat(listDegradedIds(fixture)).containsExactly(0);
+    assertThat(fixture.sumCounter("degradations")).isEqualTo(1);
+
+    setDiskLatency(broker, Duration.ofMillis(1));
+    fixture.runSeconds(25);
+    assertThat(fixture.getHealth().getProblemsList()).isEmpty();
+
+    Fault.DISK.injection.accept(broker);
+    fixture.waitUntil(() -> !listDegradedIds(fixture).isEmpty());
+    setDiskLatency(broker, Duration.ofMillis(1));
+    fixture.runSeconds(110);
+    assertThat(listDegradedIds(fixture)).as("the second hold is 120 s").containsExactly(0);
+    fixture.runSeconds(20);
+    assertThat(listDegradedIds(fixture)).isEmpty();
+  }
+
+  @Test
+  void servesAsSoleFollowerAfterAnotherBrokerFails() {
+    var fixture = new ClusterFixture(3, settings -> settings);
+    Fault.DISK.injection.accept(fixture.cluster.getBrokers().getLast());
+    fixture.waitUntil(() -> !listDegradedIds(fixture).isEmpty());
+    fixture.appendRecords(1);
+
+    fixture.cluster.getBrokers().get(1).getMachine().killProcess();
+    fixture.appendRecords(1);
+    fixture.runSeconds(20);
+    fixture.appendRecords(1);
+
+    fixture.verifyRecords(ClusterFixture.TOPIC);
+  }
+
+  private static void setDiskLatency(SimulatedBroker broker, Duration latency) {
+    broker.getMachine().getDisk().setLatency(latency, latency);
+  }
+
+  private static List<Integer> listDegradedIds(ClusterFixture fixture) {
+    return fixture
+        .cluster
+        .getBrokers()
+        .getFirst()
+        .findMembership()
+        .orElseThrow()
+        .listMembers()
+        .stream()
+        .filter(Member::isDegraded)
+        .map(Member::getBrokerId)
+        .toList();
+  }
+
+  /** Open-loop appends to all ranges of one topic, on a cluster that has warmed up. */
+  private static final class Workload {
+    private final ClusterFixture fixture;
+    private final ProducerCore producer;
+    private List<Long> latenciesNanos = new ArrayList<>();
+
+    Workload(int brokerCount) {
+      fixture = new ClusterFixture(brokerCount, SHARD_COUNT, settings -> settings);
+      producer = new ProducerCore(fixture.client, ProducerConfig.DEFAULT);
+      fixture.<TopicInfo>requireSuccess(
+          callback -> fixture.admin.createTopic("load", RANGE_COUNT, Map.of(), callback));
+      fixture.runSeconds(20);
+      runLoad(2);
+    }
+
+    List<SimulatedBroker> listBrokers() {
+      return fixture.cluster.getBrokers();
+    }
+
+    List<Integer> listDegradedIds() {
+      return GrayFailureTest.listDegradedIds(fixture);
+    }
+
+    SimulatedBroker findBusiestLeader() {
+      return listBrokers().stream()
+          .max(
+              Comparator.comparingLong(
+                  broker -> ClusterFixture.getMetric(broker, "appended_bytes")))
+          .orElseThrow();
+    }
+
+    /** Includes every record that is sent within {@code seconds}, however late it completes. */
+    long measureP99Nanos(int seconds) {
+      var samples = new ArrayList<Long>();
+      latenciesNanos = samples;
+      runLoad(seconds);
+      latenciesNanos = new ArrayList<>();
+      fixture.simulator.runUntil(
+          () -> samples.size() == seconds * RECORDS_PER_SECOND, Duration.ofSeconds(60));
+      return samples.stream().sorted().toList().get(samples.size() * 99 / 100);
+    }
+
+    void runLoad(int seconds) {
+      for (int i = 0; i < seconds * RECORDS_PER_SECOND; i++) {
+        sendRecord(latenciesNanos);
+        fixture.simulator.runFor(
+            Duration.ofNanos(TimeUnit.SECONDS.toNanos(1) / RECORDS_PER_SECOND));
+      }
+    }
+
+    private void sendRecord(List<Long> samples) {
+      long startNanos = fixture.simulator.getNanoTime();
+      producer.send(
+          ProducerRecord.of("load", new byte[VALUE_BYTES])
+              .withRangeIndex(fixture.simulator.getRandom().nextInt(RANGE_COUNT)),
+          new SendCallback() {
+            @Override
+            public void onAcknowledged(RangeId rangeId, long offset) {
+              samples.add(fixture.simulator.getNanoTime() - startNanos);
+            }
+
+            @Override
+            public void onFailed(Failure failure) {
+              fixture.appendFailures.add(failure);
+            }
+          });
+    }
+  }
+}
