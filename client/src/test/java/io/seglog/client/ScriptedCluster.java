@@ -6,6 +6,7 @@ import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientContext;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -286,7 +287,7 @@ final class ScriptedCluster {
   private record CatchUpRedirector(RpcChannel channel, long endOffset)
       implements SubscriptionFrames.CommandHandler {
     @Override
-    public void onSubscribe(int subscriptionId, RangeId rangeId, long offset) {
+    public void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
       if (offset < endOffset) {
         ByteBuf frame = channel.allocateMessage(MessageType.PUSH, 0);
         SubscriptionFrames.writeCatchUpRequired(frame, subscriptionId);

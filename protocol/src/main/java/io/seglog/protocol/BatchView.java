@@ -19,6 +19,8 @@ public final class BatchView {
 
   public static final byte MAGIC = 2;
   public static final long NO_PRODUCER_ID = -1;
+  public static final int TRANSACTIONAL_FLAG = 0x10;
+  public static final int CONTROL_FLAG = 0x20;
 
   static final int LENGTH_INDEX = 8;
   static final int LEADER_EPOCH_INDEX = 12;
@@ -34,7 +36,6 @@ public final class BatchView {
   static final int RECORD_COUNT_INDEX = 57;
 
   private static final int APPEND_TIME_FLAG = 0x08;
-  private static final int TRANSACTIONAL_FLAG = 0x10;
 
   private final CRC32C checksum = new CRC32C();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
@@ -102,6 +103,17 @@ public final class BatchView {
 
   public boolean isTransactional() {
     return (getAttributes() & TRANSACTIONAL_FLAG) != 0;
+  }
+
+  /** Returns whether a broker wrote the batch, to begin or end a transaction. */
+  public boolean isControl() {
+    return (getAttributes() & CONTROL_FLAG) != 0;
+  }
+
+  /** Sets {@code flags} in the attributes, and updates the checksum. */
+  public void addAttributes(int flags) {
+    buffer.setShort(startIndex + ATTRIBUTES_INDEX, getAttributes() | flags);
+    updateChecksum();
   }
 
   public short getAttributes() {

@@ -17,4 +17,10 @@ public interface LeaderRange extends ReadableRange {
    * Confirms leadership with a follower, or with the shard if no segment is active.
    */
   void confirmCommitOffset(Consumer<Result<Long>> callback);
+
+  /**
+   * Runs {@code callback}, possibly inline, once the last stable offset reflects the transactions
+   * that ended before this call. It waits at most a second for their outcomes and markers.
+   */
+  void resolveTransactions(Runnable callback);
 }

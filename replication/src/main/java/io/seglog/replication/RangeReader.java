@@ -1,6 +1,7 @@
 package io.seglog.replication;
 
 import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -30,19 +31,32 @@ public interface RangeReader {
   /**
    * Appends committed batches from the tail cache to {@code destination}, and returns the offset
    * after the last one. Returns {@code offset} if nothing is cached or committed there. A {@link
-   * SharedBuffer} gets large batches by reference.
+   * SharedBuffer} gets large batches by reference. With {@code READ_COMMITTED} it stops at the last
+   * stable offset and at an aborted transaction.
    */
-  long readCachedBatches(ReadableRange range, long offset, int maxBytes, ByteBuf destination);
+  long readCachedBatches(
+      ReadableRange range, long offset, Isolation isolation, int maxBytes, ByteBuf destination);
 
   /**
    * Reads from a local replica or, if it is absent or damaged, from another broker. The buffer is
    * empty at the commit offset, and valid only during the callback unless it is a {@link
    * SharedBuffer} that is retained. {@code OFFSET_OUT_OF_RANGE} is reported only by the leader,
    * after a follower or the shard has confirmed it. A follower redirects.
+   *
+   * <p>With {@code READ_COMMITTED} the batches end at the last stable offset, and a control batch
+   * at its last offset replaces each aborted one.
    */
   void readBatches(
-      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback);
+      ReadableRange range,
+      long offset,
+      Isolation isolation,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback);
 
   /** Answers a {@code FindOffsetRequest}. */
-  void findOffset(LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback);
+  void findOffset(
+      LeaderRange range,
+      long timestamp,
+      Isolation isolation,
+      Consumer<Result<FindOffsetResponse>> callback);
 }

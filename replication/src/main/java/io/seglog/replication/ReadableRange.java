@@ -1,9 +1,11 @@
 package io.seglog.replication;
 
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.storage.StoredSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +43,20 @@ public interface ReadableRange {
 
   /** Returns whether a reader at {@code offset} only has to wait for a commit. */
   boolean isAtEnd(long offset);
+
+  /** As {@link #isAtEnd(long)}, where a commit may also be that of a marker. */
+  default boolean isAtEnd(long offset, Isolation isolation) {
+    return isAtEnd(offset)
+        || (isolation == Isolation.READ_COMMITTED
+            && offset < getCommitOffset()
+            && offset >= getLastStableOffset());
+  }
+
+  /** Returns an offset below which no transaction is open, and at least the start offset. */
+  long getLastStableOffset();
+
+  /** Returns null if the range has no transactional batch, or is on another broker. */
+  @Nullable TransactionTable getTransactions();
 
   /**
    * Returns the local replica that holds the committed {@code offset}, if it is the active segment

@@ -1,6 +1,7 @@
 package io.seglog.replication;
 
 import io.seglog.membership.ShardMap;
+import io.seglog.metadata.TransactionResolver;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
@@ -73,6 +74,11 @@ public final class Replication {
   /** Starts to serve the recoveries of shards, and to fence what their old generations wrote. */
   public void watchShardGenerations(ShardMap shardMap) {
     var _ = new ShardInventoryService(recoveries, shardMap, this::fenceSegment);
+  }
+
+  /** Starts to serve coordinators, and to end the transactions of the led ranges. */
+  public void serveTransactions(TransactionResolver resolver) {
+    leaders.getParticipants().startService(resolver);
   }
 
   public RangeLeaders getRangeLeaders() {
@@ -188,7 +194,9 @@ public final class Replication {
   private void handleRangeChange(RangeChangeNotice notice) {
     for (int i = 0; i < notice.getRangesCount(); i++) {
       RangeId rangeId = RangeId.fromKey(notice.getRanges(i));
-      if (notice.hasConfig()) {
+      if (notice.getRequiresLoad()) {
+        leaders.loadRange(rangeId, _ -> {});
+      } else if (notice.hasConfig()) {
         leaders.applyConfig(rangeId, notice.getConfig(), notice.getTopicVersion());
       } else if (i < notice.getRetentionStartOffsetsCount()
           && notice.getRetentionStartOffsets(i) > 0) {

@@ -1,7 +1,6 @@
 package io.seglog.server;
 
 import io.seglog.membership.BrokerRelay;
-import io.seglog.membership.ShardMap;
 import io.seglog.protocol.Result;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
@@ -61,9 +60,7 @@ public record DataLoop(
                             control.router().createLoopService(environment.eventLoop()),
                             control.membership(),
                             control.membership().getPlacement()))
-                    .map(context ->
-                        createServices(
-                            broker, compaction, control.membership().getShardMap(), context))));
+                    .map(context -> createServices(broker, compaction, control, context))));
   }
 
   public EventLoop getEventLoop() {
@@ -73,11 +70,13 @@ public record DataLoop(
   private static DataLoop createServices(
       BrokerContext broker,
       CompactionResources compaction,
-      ShardMap shardMap,
+      ControlLoop control,
       DataLoopContext context) {
     BrokerRelay.registerHandler(context.rpc(), context.membership());
     var replication = new Replication(context, broker.host(), broker.disk());
-    replication.watchShardGenerations(shardMap);
+    replication.watchShardGenerations(control.membership().getShardMap());
+    replication.serveTransactions(
+        control.transactions().createLoopResolver(context.rpc(), context.loopIndex()));
     BrokerSecurity security = broker.security();
     if (security != null) {
       var scanner =

@@ -5,10 +5,12 @@ import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.Consumer;
+import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TopicInfo;
 import java.io.BufferedOutputStream;
@@ -97,6 +99,11 @@ public final class ConsumeCommand implements Callable<Integer> {
               + " The --from options apply to ranges that have none.")
   @Nullable String group;
 
+  @Option(
+      names = "--read-uncommitted",
+      description = "Also prints the records of open and aborted transactions.")
+  boolean readUncommitted;
+
   @Mixin RecordFormatOptions format;
   @Mixin ClientOptions options;
 
@@ -125,6 +132,14 @@ public final class ConsumeCommand implements Callable<Integer> {
         rangeCount + " ranges delivered no record within --timeout");
   }
 
+  ConsumerConfig getConsumerConfig() {
+    return ConsumerConfig.DEFAULT.withIsolation(getIsolation());
+  }
+
+  Isolation getIsolation() {
+    return Isolation.fromFlag(!readUncommitted);
+  }
+
   void writeRecord(ConsumerRecord record, OutputStream output) throws IOException {
     if (options.json) {
       RecordFormatOptions.writeJson(record, output);
@@ -150,7 +165,7 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   private void printRanges(OutputStream output) throws IOException {
     try (SeglogClient client = options.connectClient();
-        Consumer consumer = client.createConsumer()) {
+        Consumer consumer = client.createConsumer(getConsumerConfig())) {
       TopicInfo topic = client.getAdmin().lookupTopic(topicName).join();
       assignRanges(topic, client.getAdmin(), consumer);
       var watcher = new AddedRangeWatcher(client.getAdmin(), topic);
@@ -179,7 +194,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     List<Long> startOffsets = findStartOffsets(admin, ranges);
     List<Long> endOffsets =
         untilEnd
-            ? TopicRanges.findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP)
+            ? TopicRanges.findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP, getIsolation())
             : Collections.nCopies(ranges.size(), Long.MAX_VALUE);
     endOffsetsByRange = new long[topic.getRoutesCount()];
     var description = TopicRanges.describeLazily(admin, topicName);
@@ -199,7 +214,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     if (start.offset != null) {
       return Collections.nCopies(ranges.size(), start.offset);
     }
-    return TopicRanges.findOffsets(admin, ranges, getStartTimestamp());
+    return TopicRanges.findOffsets(admin, ranges, getStartTimestamp(), getIsolation());
   }
 
   private long getStartTimestamp() {

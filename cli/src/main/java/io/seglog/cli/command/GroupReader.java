@@ -73,7 +73,8 @@ final class GroupReader {
             && !initialPosition.equals(StartPosition.EARLIEST);
     var config =
         GroupConsumerConfig.of(group, List.of(topic.getName()))
-            .withInitialPosition(initialPosition);
+            .withInitialPosition(initialPosition)
+            .withConsumer(command.getConsumerConfig());
     recordCommittedRanges();
     boolean isFinished = false;
     while (!isFinished && remainingRecordCount > 0) {
@@ -200,7 +201,8 @@ final class GroupReader {
 
   private void findEndOffsets(List<TopicRange> ranges) {
     var description = TopicRanges.describeLazily(client.getAdmin(), command.topicName);
-    for (TopicRanges.Bounds bounds : TopicRanges.findBounds(client.getAdmin(), ranges)) {
+    for (TopicRanges.Bounds bounds :
+        TopicRanges.findBounds(client.getAdmin(), ranges, command.getIsolation())) {
       long endOffset = TopicRanges.findRecordEnd(description, bounds.range(), bounds.endOffset());
       if (bounds.startOffset() < endOffset) {
         endOffsets.put(new TopicRange(command.topicName, bounds.range()), endOffset);

@@ -4,6 +4,7 @@ import io.seglog.client.admin.Admin;
 import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.HashMap;
@@ -38,8 +39,12 @@ final class TopicRanges {
   }
 
   static List<Bounds> findBounds(Admin admin, List<TopicRange> ranges) {
+    return findBounds(admin, ranges, Isolation.READ_UNCOMMITTED);
+  }
+
+  static List<Bounds> findBounds(Admin admin, List<TopicRange> ranges, Isolation isolation) {
     List<Long> startOffsets = findOffsets(admin, ranges, ClientMethods.EARLIEST_TIMESTAMP);
-    List<Long> endOffsets = findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP);
+    List<Long> endOffsets = findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP, isolation);
     return IntStream.range(0, ranges.size())
         .mapToObj(i -> new Bounds(ranges.get(i).index(), startOffsets.get(i), endOffsets.get(i)))
         .toList();
@@ -71,7 +76,13 @@ final class TopicRanges {
 
   /** Finds the offset of {@code timestamp} in all {@code ranges} concurrently. */
   static List<Long> findOffsets(Admin admin, List<TopicRange> ranges, long timestamp) {
-    var responses = ranges.stream().map(range -> admin.findOffset(range, timestamp)).toList();
+    return findOffsets(admin, ranges, timestamp, Isolation.READ_UNCOMMITTED);
+  }
+
+  static List<Long> findOffsets(
+      Admin admin, List<TopicRange> ranges, long timestamp, Isolation isolation) {
+    var responses =
+        ranges.stream().map(range -> admin.findOffset(range, timestamp, isolation)).toList();
     return responses.stream().map(response -> response.join().getOffset()).toList();
   }
 }

@@ -8,6 +8,7 @@ import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TransactionMethods;
@@ -112,7 +113,18 @@ public final class Admin {
    * the end, which is above every offset acknowledged before the call.
    */
   public CompletableFuture<FindOffsetResponse> findOffset(TopicRange range, long timestamp) {
-    return loop.submitOperation(callback -> getCore().findOffset(range, timestamp, callback));
+    return findOffset(range, timestamp, Isolation.READ_UNCOMMITTED);
+  }
+
+  /**
+   * Like the other overload. With {@code READ_COMMITTED}, a range ends at its oldest open
+   * transaction.
+   */
+  public CompletableFuture<FindOffsetResponse> findOffset(
+      TopicRange range, long timestamp, Isolation isolation) {
+    requireNonNull(isolation, "isolation");
+    return loop.submitOperation(
+        callback -> getCore().findOffset(range, timestamp, isolation, callback));
   }
 
   /** Asks every shard what is unavailable or under-replicated, and which brokers must not stop. */

@@ -8,6 +8,7 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.client.common.TopicRoutes;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -173,6 +174,14 @@ public final class AdminCore {
 
   public void findOffset(
       TopicRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+    findOffset(range, timestamp, Isolation.READ_UNCOMMITTED, callback);
+  }
+
+  public void findOffset(
+      TopicRange range,
+      long timestamp,
+      Isolation isolation,
+      Consumer<Result<FindOffsetResponse>> callback) {
     long deadlineNanos = environment.clock().getNanoTime() + timeoutNanos;
     TopicRoutes routes =
         routesAwaitingLookup.computeIfAbsent(
@@ -181,7 +190,8 @@ public final class AdminCore {
     routes.lookUpRange(
         range.index(),
         Result.forwardFailure(
-            callback, route -> findOffsetUntil(deadlineNanos, route, timestamp, callback)));
+            callback,
+            route -> findOffsetUntil(deadlineNanos, route, timestamp, isolation, callback)));
   }
 
   public void describeCluster(Consumer<Result<DescribeClusterResponse>> callback) {
@@ -436,9 +446,11 @@ public final class AdminCore {
       long deadlineNanos,
       RangeRoute route,
       long timestamp,
+      Isolation isolation,
       Consumer<Result<FindOffsetResponse>> callback) {
     route.findOffset(
         timestamp,
+        isolation,
         Math.max(1, deadlineNanos - environment.clock().getNanoTime()),
         result -> {
           if (result.isFailure()
@@ -447,7 +459,7 @@ public final class AdminCore {
               && !context.isClosed()) {
             route.scheduleRetry(
                 result.getFailure(),
-                () -> findOffsetUntil(deadlineNanos, route, timestamp, callback));
+                () -> findOffsetUntil(deadlineNanos, route, timestamp, isolation, callback));
           } else {
             callback.accept(result);
           }

@@ -2,6 +2,7 @@ package io.seglog.client.common;
 
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
@@ -172,14 +173,21 @@ public final class RangeRoute {
 
   /** Makes one attempt at a {@code FindOffsetRequest}. {@code callback} may run inline. */
   public void findOffset(
-      long timestamp, long timeoutNanos, Consumer<Result<FindOffsetResponse>> callback) {
+      long timestamp,
+      Isolation isolation,
+      long timeoutNanos,
+      Consumer<Result<FindOffsetResponse>> callback) {
     BrokerLink link = selectLink(context.getCallLinks());
     if (link == null) {
       callback.accept(Result.ofFailure(createUnroutableFailure()));
       return;
     }
     var request =
-        FindOffsetRequest.newBuilder().setRange(rangeId.toKey()).setTimestamp(timestamp).build();
+        FindOffsetRequest.newBuilder()
+            .setRange(rangeId.toKey())
+            .setTimestamp(timestamp)
+            .setReadCommitted(isolation == Isolation.READ_COMMITTED)
+            .build();
     link.call(
         ClientMethods.FIND_OFFSET, request, timeoutNanos, (result, _) -> callback.accept(result));
   }

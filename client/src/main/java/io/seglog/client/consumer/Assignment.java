@@ -270,6 +270,7 @@ final class Assignment {
   private void findOffset(RangeRoute rangeRoute, long timestamp) {
     rangeRoute.findOffset(
         timestamp,
+        context.isolation(),
         FIND_OFFSET_TIMEOUT_NANOS,
         result -> {
           if (result.isFailure()) {
@@ -296,7 +297,7 @@ final class Assignment {
       subscribed = true;
       subscribedLeaderId = getRoute().getLeaderId();
       subscribedEpoch = rangeRoute.getEpoch();
-      currentStep = link.subscribe(this, rangeRoute.getRangeId(), nextOffset);
+      currentStep = link.subscribe(this, rangeRoute.getRangeId(), nextOffset, context.isolation());
     }
   }
 

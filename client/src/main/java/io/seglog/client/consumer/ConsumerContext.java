@@ -3,6 +3,7 @@ package io.seglog.client.consumer;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.rpc.TimeoutPenalties;
 import java.util.concurrent.atomic.LongAdder;
@@ -10,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** The collaborators that the assignments of one consumer share. */
 record ConsumerContext(
     ClientContext client,
+    Isolation isolation,
     LinkPool<SubscriptionLink> links,
     FlowControl flowControl,
     RouteChecker routeChecker,

@@ -30,6 +30,7 @@ public final class ConsumerCore implements AutoCloseable {
     context =
         new ConsumerContext(
             client,
+            config.isolation(),
             new LinkPool<>(endpoint -> new SubscriptionLink(client, endpoint, flowControl)),
             flowControl,
             new RouteChecker(

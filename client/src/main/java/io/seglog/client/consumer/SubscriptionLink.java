@@ -3,6 +3,7 @@ package io.seglog.client.consumer;
 import io.netty.buffer.ByteBuf;
 import io.seglog.client.common.BrokerLink;
 import io.seglog.client.common.ClientContext;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.frame.SubscriptionFrames;
@@ -43,14 +44,14 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   }
 
   /** Subscribes {@code assignment} until the result is cancelled or the subscription fails. */
-  Cancellable subscribe(Assignment assignment, RangeId rangeId, long offset) {
+  Cancellable subscribe(Assignment assignment, RangeId rangeId, long offset, Isolation isolation) {
     if (!connected) {
       connected = true;
       flowControl.addConnectedLinks(1);
     }
     int subscriptionId = nextSubscriptionId++;
     assignmentsById.put(subscriptionId, assignment);
-    SubscriptionFrames.writeSubscribe(beginCommand(), subscriptionId, rangeId, offset);
+    SubscriptionFrames.writeSubscribe(beginCommand(), subscriptionId, rangeId, offset, isolation);
     grantCredit();
     return () -> {
       if (assignmentsById.remove(subscriptionId) != null) {

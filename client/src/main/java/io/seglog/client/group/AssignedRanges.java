@@ -11,6 +11,7 @@ import io.seglog.client.consumer.Consumer;
 import io.seglog.client.consumer.ConsumerRecord;
 import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.LatestStart;
@@ -44,6 +45,7 @@ final class AssignedRanges {
   private final Function<Map<TopicRange, Long>, CompletableFuture<?>> committer;
   private final Consumer consumer;
   private final Admin admin;
+  private final Isolation isolation;
   private final InitialPositions initialPositions;
 
   /** Each topic starts by itself, so an unavailable shard delays no other topic. */
@@ -61,6 +63,7 @@ final class AssignedRanges {
     consumer = new Consumer(loop, config.consumer());
     loop.removeResource(consumer); // The group consumer closes it, after its own last use.
     admin = new Admin(loop);
+    isolation = config.consumer().isolation();
     initialPositions = new InitialPositions(loop, admin, config, initialCommitter);
   }
 
@@ -147,7 +150,7 @@ final class AssignedRanges {
     return switch (position) {
       case StartPosition.AtTimestamp(long timestamp) ->
           admin
-              .findOffset(range, timestamp)
+              .findOffset(range, timestamp, isolation)
               .thenApply(found -> createStart(found.getOffset(), StartState.UNCOMMITTED));
       case StartPosition.AtOffset(long offset) ->
           admin

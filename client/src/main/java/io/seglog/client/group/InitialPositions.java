@@ -140,7 +140,10 @@ final class InitialPositions {
       var offset = CommittedOffset.newBuilder().setRangeIndex(index);
       lookups.add(
           admin
-              .findOffset(new TopicRange(topic, index), ClientMethods.LATEST_TIMESTAMP)
+              .findOffset(
+                  new TopicRange(topic, index),
+                  ClientMethods.LATEST_TIMESTAMP,
+                  config.consumer().isolation())
               .thenApply(end -> List.of(offset.setOffset(end.getOffset()).build()))
               .exceptionally(_ -> List.of()));
     }

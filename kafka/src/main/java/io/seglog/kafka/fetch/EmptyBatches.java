@@ -37,7 +37,7 @@ final class EmptyBatches {
       read.gapBatch = Unpooled.buffer(batch.getSizeBytes());
       batch.copyBytesTo(read.gapBatch);
     }
-    read.hasMore = read.nextOffset < read.commitOffset;
+    read.hasMore = read.nextOffset < read.endOffset;
     source.release();
   }
 

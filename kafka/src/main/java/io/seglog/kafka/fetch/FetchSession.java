@@ -5,6 +5,7 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.security.ByteQuota;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -68,6 +70,7 @@ final class FetchSession {
   private String datacenter = "";
 
   private boolean consumerLocal;
+  private Isolation isolation = Isolation.READ_UNCOMMITTED;
   private long lastLeadershipCheckNanos;
   private boolean usesTopicIds;
   private int requestVersion;
@@ -118,6 +121,10 @@ final class FetchSession {
   void close() {
     closed = true;
     advanceTask.requestRun();
+  }
+
+  Isolation getIsolation() {
+    return isolation;
   }
 
   SessionReader getReader(RangeId rangeId) {
@@ -241,6 +248,12 @@ final class FetchSession {
       datacenter = request.rackId();
       consumerLocal =
           datacenter.equals(context.getMembership().getLocalMember().info().getDatacenter());
+    }
+    Isolation requestedIsolation =
+        Isolation.fromFlag(request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
+    if (isolation != requestedIsolation) {
+      isolation = requestedIsolation;
+      partitionsByKey.values().forEach(SessionPartition::resetCursor);
     }
     for (FetchTopic topic : request.topics()) {
       var selector = TopicSelector.of(topic.topic(), topic.topicId());

@@ -12,6 +12,7 @@ import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.group.StartRecorder;
 import io.seglog.metadata.admin.ShardMonitor;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -27,6 +28,7 @@ import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -56,7 +58,13 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
   private void listOffsets(KafkaCall<ListOffsetsRequest> call) {
     FanOut.<ListOffsetsTopic, ListOffsetsTopicResponse>collectValues(
         call.getRequest().topics(),
-        (topic, done) -> listTopicOffsets(topic, call.getConnection(), done),
+        (topic, done) ->
+            listTopicOffsets(
+                topic,
+                call.getConnection(),
+                Isolation.fromFlag(
+                    call.getRequest().isolationLevel() == IsolationLevel.READ_COMMITTED),
+                done),
         topics ->
             StartRecorder.getRecorder(call.getConnection())
                 .recordEnds(
@@ -68,6 +76,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
   private void listTopicOffsets(
       ListOffsetsTopic request,
       KafkaConnection connection,
+      Isolation isolation,
       Consumer<ListOffsetsTopicResponse> callback) {
     var topic = TopicSelector.ofName(request.name());
     FanOut.<ListOffsetsPartition, ListOffsetsPartitionResponse>collectValues(
@@ -77,6 +86,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
                 topic,
                 partition,
                 connection.getProfile(),
+                isolation,
                 result -> done.accept(describeOffset(topic, partition, result))),
         partitions ->
             callback.accept(
@@ -180,6 +190,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
       TopicSelector topic,
       ListOffsetsPartition request,
       ClientProfile profile,
+      Isolation isolation,
       Consumer<Result<FindOffsetResponse>> callback) {
     boolean forwards = !profile.handlesAllRetries();
     BiConsumer<TopicId, Consumer<Result<FindOffsetResponse>>> search =
@@ -189,6 +200,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
                     topic,
                     topicId.getRangeId(request.partitionIndex()),
                     request.timestamp(),
+                    isolation,
                     forwards);
     TopicInfo hint =
         forwards && directory.isKnownAllowed(topic) ? routes.findOutageHint(topic) : null;
@@ -210,7 +222,12 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
     }
 
     /** With {@code forwards}, it asks the leader if that is another broker. */
-    void startSearch(TopicSelector topic, RangeId rangeId, long timestamp, boolean forwards) {
+    void startSearch(
+        TopicSelector topic,
+        RangeId rangeId,
+        long timestamp,
+        Isolation isolation,
+        boolean forwards) {
       probeTimer =
           context
               .getEventLoop()
@@ -231,9 +248,9 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
           owner,
           () -> {
             if (forwards) {
-              owner.remoteRanges().findOffset(rangeId, describedRoute, timestamp, done);
+              owner.remoteRanges().findOffset(rangeId, describedRoute, timestamp, isolation, done);
             } else {
-              owner.remoteRanges().findLocalOffset(rangeId, timestamp, done);
+              owner.remoteRanges().findLocalOffset(rangeId, timestamp, isolation, done);
             }
           });
     }

@@ -23,7 +23,11 @@ final class PartitionRead {
 
   Route route = Route.getDefaultInstance();
   long commitOffset;
+  long lastStableOffset;
   long startOffset;
+
+  /** The offset up to which the client's isolation lets it read. */
+  long endOffset;
 
   /** Owned by the receiver, unless it is empty. */
   ByteBuf batches = Unpooled.EMPTY_BUFFER;
@@ -50,6 +54,6 @@ final class PartitionRead {
   boolean hasAnswer() {
     return failure == null
         && loaded
-        && (nextOffset > offset || offset == commitOffset || maxBytes <= 0);
+        && (nextOffset > offset || offset == endOffset || maxBytes <= 0);
   }
 }

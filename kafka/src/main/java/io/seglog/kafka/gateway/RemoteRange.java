@@ -2,6 +2,7 @@ package io.seglog.kafka.gateway;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
@@ -12,6 +13,7 @@ import io.seglog.protocol.message.RangeWatchRequest;
 import io.seglog.protocol.message.ReadWatch;
 import io.seglog.protocol.message.Route;
 import io.seglog.replication.ReadableRange;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.storage.StoredSegment;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ public final class RemoteRange implements ReadableRange {
   private int topicFirstEpoch;
   private long startOffset;
   private long commitOffset;
+  private long lastStableOffset;
 
   RemoteRange(WatchLink link, RangeRouter router, RangeId rangeId) {
     this.link = link;
@@ -58,10 +61,15 @@ public final class RemoteRange implements ReadableRange {
   }
 
   /** As {@link io.seglog.replication.RangeReader#readBatches}. */
-  public void readBatches(long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+  public void readBatches(
+      long offset, Isolation isolation, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     callSource(
         RangeWatchRequest.newBuilder()
-            .setRead(ReadWatch.newBuilder().setOffset(offset).setMaxBytes(maxBytes)),
+            .setRead(
+                ReadWatch.newBuilder()
+                    .setOffset(offset)
+                    .setMaxBytes(maxBytes)
+                    .setReadCommitted(isolation == Isolation.READ_COMMITTED)),
         callback);
   }
 
@@ -118,6 +126,16 @@ public final class RemoteRange implements ReadableRange {
     return commitOffset;
   }
 
+  @Override
+  public long getLastStableOffset() {
+    return lastStableOffset;
+  }
+
+  @Override
+  public @Nullable TransactionTable getTransactions() {
+    return null;
+  }
+
   /** The other broker decides what a read beyond the known commit offset returns. */
   @Override
   public boolean isAtEnd(long offset) {
@@ -151,8 +169,10 @@ public final class RemoteRange implements ReadableRange {
       topicFirstEpoch = notice.getTopicFirstEpoch();
     }
     raiseStartOffset(notice.getStartOffset());
-    if (notice.getCommitOffset() > commitOffset) {
-      commitOffset = notice.getCommitOffset();
+    long newStableOffset = notice.getCommitOffset() - notice.getUnstableOffsetCount();
+    if (notice.getCommitOffset() > commitOffset || newStableOffset > lastStableOffset) {
+      commitOffset = Math.max(commitOffset, notice.getCommitOffset());
+      lastStableOffset = Math.max(lastStableOffset, newStableOffset);
       if (listener != null) {
         listener.onCommit();
       }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.seglog.membership.Member;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Frames;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -119,11 +120,13 @@ public final class RemoteRanges {
       RangeId rangeId,
       @Nullable Route describedRoute,
       long timestamp,
+      Isolation isolation,
       Consumer<Result<FindOffsetResponse>> callback) {
     var _ = router.selectRoute(rangeId, describedRoute);
     router.followRoutes(
         rangeId,
-        (route, done) -> findOffsetAtBroker(route.getLeaderId(), rangeId, timestamp, done),
+        (route, done) ->
+            findOffsetAtBroker(route.getLeaderId(), rangeId, timestamp, isolation, done),
         callback);
   }
 
@@ -131,10 +134,14 @@ public final class RemoteRanges {
    * As {@link #findOffset}, but fails with {@code NOT_LEADER} unless this broker leads the range.
    */
   public void findLocalOffset(
-      RangeId rangeId, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+      RangeId rangeId,
+      long timestamp,
+      Isolation isolation,
+      Consumer<Result<FindOffsetResponse>> callback) {
     leaders.loadRange(
         rangeId,
-        Result.forwardFailure(callback, range -> reader.findOffset(range, timestamp, callback)));
+        Result.forwardFailure(
+            callback, range -> reader.findOffset(range, timestamp, isolation, callback)));
   }
 
   /** Makes an idempotent call on the loop that leads the range, which may be this one. */
@@ -167,12 +174,17 @@ public final class RemoteRanges {
       int brokerId,
       RangeId rangeId,
       long timestamp,
+      Isolation isolation,
       Consumer<Result<FindOffsetResponse>> callback) {
     if (isLocal(brokerId)) {
-      findLocalOffset(rangeId, timestamp, callback);
+      findLocalOffset(rangeId, timestamp, isolation, callback);
       return;
     }
-    var request = FindOffsetRequest.newBuilder().setRange(rangeId.toKey()).setTimestamp(timestamp);
+    var request =
+        FindOffsetRequest.newBuilder()
+            .setRange(rangeId.toKey())
+            .setTimestamp(timestamp)
+            .setReadCommitted(isolation == Isolation.READ_COMMITTED);
     useLink(
         brokerId,
         rangeId,

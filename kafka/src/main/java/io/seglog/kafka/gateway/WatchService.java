@@ -3,6 +3,7 @@ package io.seglog.kafka.gateway;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -109,11 +110,12 @@ final class WatchService {
   private void readBatches(
       ReadableRange range, ReadWatch request, Consumer<Result<ByteBuf>> callback) {
     ByteBuf batches = new SharedBuffer(environment.allocator());
-    reader.readCachedBatches(range, request.getOffset(), request.getMaxBytes(), batches);
+    Isolation isolation = Isolation.fromFlag(request.getReadCommitted());
+    reader.readCachedBatches(range, request.getOffset(), isolation, request.getMaxBytes(), batches);
     if (batches.isReadable()) {
       callback.accept(Result.ofValue(batches));
     } else {
-      reader.readBatches(range, request.getOffset(), request.getMaxBytes(), callback);
+      reader.readBatches(range, request.getOffset(), isolation, request.getMaxBytes(), callback);
     }
     batches.release();
   }
@@ -212,6 +214,7 @@ final class WatchService {
           RangeNotice.newBuilder()
               .setWatchId(id)
               .setCommitOffset(source.getCommitOffset())
+              .setUnstableOffsetCount(source.getCommitOffset() - source.getLastStableOffset())
               .setStartOffset(source.getStartOffset());
       if (reportedEpoch != source.getEpoch()) {
         reportedEpoch = source.getEpoch();

@@ -3,6 +3,7 @@ package io.seglog.kafka.produce;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -106,6 +107,7 @@ final class RetainedBatchComparison {
     reader.readBatches(
         range,
         baseOffsets[index],
+        Isolation.READ_UNCOMMITTED,
         /* maxBytes= */ 1,
         result -> {
           if (result.isFailure() && !result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)) {

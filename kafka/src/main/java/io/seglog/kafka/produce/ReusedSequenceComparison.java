@@ -3,6 +3,7 @@ package io.seglog.kafka.produce;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.record.RecordCursor;
@@ -119,6 +120,7 @@ final class ReusedSequenceComparison {
     reader.readBatches(
         range,
         baseOffsets[index],
+        Isolation.READ_UNCOMMITTED,
         /* maxBytes= */ 1,
         result -> {
           if (result.isFailure() && !result.hasErrorCode(ErrorCode.OFFSET_OUT_OF_RANGE)) {

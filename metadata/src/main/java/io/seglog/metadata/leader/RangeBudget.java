@@ -106,7 +106,9 @@ final class RangeBudget {
       return Result.ofValue(request);
     }
     long budgetBytes = computeHardLimitBytes();
-    long newStateBytes = request.getSeal().getProducerState().size();
+    long newStateBytes =
+        (long) request.getSeal().getProducerState().size()
+            + request.getSeal().getTransactions().getClosedEntries().size();
     long growthBytes = newStateBytes - range.getProducerStateBytes();
     // Sealing without the state would store a retry twice, so the seal waits for an eviction.
     if (growthBytes > 0

@@ -38,6 +38,7 @@ final class ShardMaintenance implements ShardListener {
   private final OrphanedGroupScanner orphanScanner;
   private final RegisterMaintenance registerMaintenance;
   private final PendingOffsetResolver pendingOffsets;
+  private final IdleTransactionScanner idleTransactions;
   private final Cancellable timer;
 
   ShardMaintenance(
@@ -46,6 +47,7 @@ final class ShardMaintenance implements ShardListener {
       ShardState state,
       CommandProposer proposer,
       RangeBudget budget,
+      RangeLeaderAssigner assigner,
       PendingOffsetResolver pendingOffsets) {
     this.pendingOffsets = pendingOffsets;
     changeNotifier = new RangeChangeNotifier(context);
@@ -65,6 +67,7 @@ final class ShardMaintenance implements ShardListener {
         new FallbackRecoveryScanner(
             context, state.getTopics(), state.getGeneration().getFirstEpoch());
     repairPlanner = new RepairPlanner(context, state.getTopics());
+    idleTransactions = new IdleTransactionScanner(context, state.getTopics(), assigner);
     evictor = new ProducerStateEvictor(context, state.getTopics(), budget, proposer);
     compactionPlanner = new CompactionPlanner(context, state.getTopics(), proposer.getClock());
     orphanScanner = new OrphanedGroupScanner(context, state.getGroupStates());
@@ -165,5 +168,6 @@ final class ShardMaintenance implements ShardListener {
     groupStateExpirer.runTick(TICK_NANOS);
     registerMaintenance.runTick();
     pendingOffsets.runTick();
+    idleTransactions.runTick();
   }
 }

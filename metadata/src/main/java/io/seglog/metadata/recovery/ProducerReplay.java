@@ -1,17 +1,73 @@
 package io.seglog.metadata.recovery;
 
+import io.seglog.metadata.state.SealedTransactions;
+import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.Segments;
+import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.shard.RangeRecord;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The batches that the producer state of one range lacks.
- *
- * @param record holds the state before the first of {@code segments}, and takes the result
- * @param segments adjacent sealed segments
+ * Advances the producer state and the transactions in {@code record} over the {@code segments} that
+ * its source did not know. Each segment is prepared and, unless that skips it, scanned and applied.
  */
 public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<Scan> segments) {
-  /** A segment, and a broker that holds all of it. */
-  public record Scan(SegmentInfo segment, int brokerId) {}
+  /**
+   * One sealed segment.
+   *
+   * @param skippedOffsetCount the distance from the end of the preceding segment
+   * @param brokerId a broker with a complete replica; absent if it is compacted or unreadable
+   */
+  public record Scan(SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId) {}
+
+  /** Returns the state at the segment's base offset, or null if the segment cannot be scanned. */
+  public @Nullable ProducerCheckpoint prepareScan(Scan scan) {
+    SegmentInfo segment = scan.segment();
+    if (scan.brokerId().isEmpty() || scan.skippedOffsetCount() % Segments.MAX_RECORD_COUNT != 0) {
+      // State from before unreadable or compacted batches would refuse their producers' next ones.
+      record.clearProducerState();
+    }
+    if (scan.skippedOffsetCount() > 0) {
+      updateTransactions(SealedTransactions::applyGap);
+    }
+    if (scan.brokerId().isEmpty()) {
+      updateTransactions(transactions -> transactions.skipSegment(segment));
+      return null;
+    }
+    var start =
+        ProducerCheckpoint.newBuilder()
+            .setSegment(new SegmentId(rangeId, segment.getEpoch()).toKey())
+            .setEndOffset(segment.getBaseOffset())
+            .setProducerState(record.getProducerState());
+    if (record.hasTransactions()) {
+      start.setTransactions(SealedTransactions.fromRecord(record.getTransactions()).toState());
+    }
+    return start.build();
+  }
+
+  /** Adopts {@code end}, the state after the scanned segment. */
+  public void applyScan(Scan scan, ProducerCheckpoint end) {
+    record.setProducerState(end.getProducerState());
+    if (end.hasTransactions()) {
+      record.setTransactions(
+          SealedTransactions.fromRecord(record.getTransactions())
+              .applySeal(
+                  AbortedIntervals.summarizeAborts(
+                      end.getTransactions(), scan.segment().getBaseOffset()))
+              .toRecord());
+    }
+  }
+
+  private void updateTransactions(UnaryOperator<SealedTransactions> change) {
+    if (record.hasTransactions()) {
+      record.setTransactions(
+          change.apply(SealedTransactions.fromRecord(record.getTransactions())).toRecord());
+    }
+  }
 }

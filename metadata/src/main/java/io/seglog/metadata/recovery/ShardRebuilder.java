@@ -9,7 +9,6 @@ import io.seglog.metadata.state.RecoveredState.Chain;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CreateTopic;
@@ -25,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -215,24 +215,18 @@ public final class ShardRebuilder {
     rangesByTopic.put(topic, ranges);
   }
 
-  /** State from before unreadable or compacted batches would refuse their producers' next ones. */
   private void planProducerReplay(
       RangeId rangeId, RangeRecord.Builder record, RangeEvidence evidence, Chain chain) {
     long nextOffset = evidence.getSource().endOffset();
     var segments = new ArrayList<ProducerReplay.Scan>();
     for (SegmentInfo segment : chain.sealed()) {
       if (segment.getEndOffset() > Math.max(nextOffset, segment.getBaseOffset())) {
-        boolean hasProducers = segment.getEpoch() >= 0 && lists.isReadable(segment);
-        if (!hasProducers
-            || (segment.getBaseOffset() - nextOffset) % Segments.MAX_RECORD_COUNT != 0) {
-          record.clearProducerState();
-          segments.clear();
-        }
-        if (hasProducers) {
-          segments.add(
-              new ProducerReplay.Scan(
-                  segment, lists.findHolder(segment).orElseThrow().getBrokerId()));
-        }
+        OptionalInt brokerId =
+            segment.getEpoch() >= 0 && lists.isReadable(segment)
+                ? OptionalInt.of(lists.findHolder(segment).orElseThrow().getBrokerId())
+                : OptionalInt.empty();
+        segments.add(
+            new ProducerReplay.Scan(segment, segment.getBaseOffset() - nextOffset, brokerId));
         nextOffset = segment.getEndOffset();
       }
     }

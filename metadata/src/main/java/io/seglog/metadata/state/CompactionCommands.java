@@ -73,7 +73,13 @@ final class CompactionCommands {
         .forEach(context.createDeletionReporter(rangeId));
     context
         .rangeMemory()
-        .updateRange(range, () -> chain.replaceSegments(firstIndex, lastIndex, output));
+        .updateRange(
+            range,
+            () -> {
+              chain.replaceSegments(firstIndex, lastIndex, output);
+              // A pass replaces the segments in offset order, from the range's start.
+              range.removeAborts(chain.getEndOffset(firstIndex));
+            });
     context.storages().toggleDigests(rangeId, chain.getSegment(firstIndex));
     if (output.hasCleanOffset()) {
       completePass(range, output, context);

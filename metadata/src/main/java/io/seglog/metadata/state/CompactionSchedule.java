@@ -16,9 +16,13 @@ public final class CompactionSchedule {
   private final CompactionState state;
   private final SegmentChain chain;
 
-  CompactionSchedule(CompactionConfig config, CompactionState state, SegmentChain chain) {
+  /** An output has no producer ids, so no input may have a batch of an open transaction. */
+  private final long firstOpenOffset;
+
+  CompactionSchedule(CompactionConfig config, Range range, SegmentChain chain) {
     this.config = config;
-    this.state = state;
+    state = range.getCompaction();
+    firstOpenOffset = range.getTransactions().getFirstOpenOffset();
     this.chain = chain;
   }
 
@@ -27,9 +31,7 @@ public final class CompactionSchedule {
     Range range = topic.getRange(rangeIndex);
     return Optional.ofNullable(range.getChain())
         .filter(_ -> topic.isCompacted() && !topic.isDeleting() && !topic.isCleanupSuspended())
-        .map(chain ->
-            new CompactionSchedule(
-                topic.getConfig().getCompaction(), range.getCompaction(), chain));
+        .map(chain -> new CompactionSchedule(topic.getConfig().getCompaction(), range, chain));
   }
 
   /** Returns when a broker must be told to start a pass, or to replace one that may have failed. */
@@ -128,7 +130,8 @@ public final class CompactionSchedule {
   }
 
   private boolean isWithin(int index, long maxEndOffset) {
-    return index < chain.getSegmentCount() && chain.getEndOffset(index) <= maxEndOffset;
+    return index < chain.getSegmentCount()
+        && chain.getEndOffset(index) <= Math.min(maxEndOffset, firstOpenOffset);
   }
 
   private long computeCleanableMillis(int index) {

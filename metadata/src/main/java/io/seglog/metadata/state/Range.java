@@ -1,6 +1,7 @@
 package io.seglog.metadata.state;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CompactionState;
 import io.seglog.protocol.message.ListSegments;
@@ -29,6 +30,9 @@ public final class Range {
    */
   public static final int MIN_PRODUCER_RETENTION_SECONDS = 600;
 
+  /** A page of segments ends once it has this many aborts. */
+  private static final int MAX_PAGE_ABORT_COUNT = 16_384;
+
   private int epoch;
   private int leaderId;
   private long startOffset;
@@ -37,6 +41,7 @@ public final class Range {
   private ByteString producerState = ByteString.EMPTY;
   private long producerStateExpiryMillis;
   private CompactionState compaction = CompactionState.getDefaultInstance();
+  private SealedTransactions transactions = SealedTransactions.NONE;
 
   Range(int epoch, int leaderId) {
     this.epoch = epoch;
@@ -57,6 +62,7 @@ public final class Range {
     producerState = record.getProducerState();
     producerStateExpiryMillis = record.getProducerStateExpiryMillis();
     compaction = record.getCompaction();
+    transactions = SealedTransactions.fromRecord(record.getTransactions());
   }
 
   /** Creates a copy that later changes of {@code source} do not affect. */
@@ -68,6 +74,7 @@ public final class Range {
     producerState = source.producerState;
     producerStateExpiryMillis = source.producerStateExpiryMillis;
     compaction = source.compaction;
+    transactions = source.transactions;
   }
 
   public int getEpoch() {
@@ -93,7 +100,21 @@ public final class Range {
   }
 
   public int getProducerStateBytes() {
-    return producerState.size();
+    return producerState.size() + transactions.getClosedEntryBytes();
+  }
+
+  /** Returns whether a transaction is open, and no broker is known to have loaded the range. */
+  public boolean isIdleWithOpenTransaction() {
+    return isIdle() && transactions.hasOpenEntries();
+  }
+
+  SealedTransactions getTransactions() {
+    return transactions;
+  }
+
+  /** Records that no aborted batch is stored below {@code offset}. */
+  void removeAborts(long offset) {
+    transactions = transactions.removeAborts(offset);
   }
 
   public CompactionState getCompaction() {
@@ -154,7 +175,7 @@ public final class Range {
     return Math.min(
         chain.computeExpiryMillis(config),
         config.hasCompaction()
-            ? new CompactionSchedule(config.getCompaction(), compaction, chain).computeOrderMillis()
+            ? new CompactionSchedule(config.getCompaction(), this, chain).computeOrderMillis()
             : Expiry.NEVER);
   }
 
@@ -183,6 +204,12 @@ public final class Range {
     // An unclean seal without a gap can end below a start offset that was once committed.
     startOffset = Math.min(startOffset, getSealedEndOffset());
     producerState = seal.getProducerState();
+    if (seal.hasTransactions()) {
+      transactions = transactions.applySeal(seal.getTransactions());
+    }
+    if (leavesGap || seal.getUnclean()) {
+      transactions = transactions.applyGap();
+    }
     producerStateExpiryMillis =
         Expiry.computeExpiryMillis(timeMillis, seal.getProducerStateLifetimeMillis());
   }
@@ -200,6 +227,7 @@ public final class Range {
   /** Raises the start offset, and removes the sealed segments that lie below it. */
   void advanceStartOffset(long offset, Consumer<SegmentInfo> onDeleted) {
     startOffset = Math.max(startOffset, offset);
+    removeAborts(startOffset);
     while (chain != null && chain.getSegmentCount() > 0 && chain.getEndOffset(0) <= startOffset) {
       onDeleted.accept(chain.removeFirstSegment());
     }
@@ -216,6 +244,7 @@ public final class Range {
   }
 
   void clearProducerState() {
+    transactions = transactions.removeClosedEntries();
     producerState = ByteString.EMPTY;
   }
 
@@ -237,11 +266,23 @@ public final class Range {
       }
       page.addAllGapEndOffsets(chain.listGapEndOffsets());
     }
+    int abortCount = 0;
+    for (SegmentInfo segment : segments) {
+      // Compaction lists pages that overlap by one segment, so each must have two.
+      if (page.getSegmentsCount() == limit
+          || (abortCount >= MAX_PAGE_ABORT_COUNT && page.getSegmentsCount() > 1)) {
+        break;
+      }
+      List<AbortedInterval> aborts =
+          request.getIncludesAborts() ? transactions.listAborts(segment) : List.of();
+      abortCount += aborts.size();
+      page.addSegments(
+          aborts.isEmpty() ? segment : segment.toBuilder().addAllAborts(aborts).build());
+    }
     return page.setRoute(toRoute())
         .setStartOffset(startOffset)
         .setSealedEndOffset(getSealedEndOffset())
-        .addAllSegments(segments.subList(0, Math.min(limit, segments.size())))
-        .setHasMore(segments.size() > limit);
+        .setHasMore(segments.size() > page.getSegmentsCount());
   }
 
   Route toRoute() {
@@ -264,6 +305,9 @@ public final class Range {
             .setSealedEndOffset(getSealedEndOffset())
             .setProducerState(producerState);
     findActiveSegment().ifPresent(state::setActiveSegment);
+    if (transactions.isPresent()) {
+      state.setTransactions(transactions.toState());
+    }
 
     return state;
   }
@@ -277,6 +321,9 @@ public final class Range {
             .setProducerState(producerState)
             .setProducerStateExpiryMillis(producerStateExpiryMillis);
     findActiveSegment().ifPresent(record::setActiveSegment);
+    if (transactions.isPresent()) {
+      record.setTransactions(transactions.toRecord());
+    }
     if (chain != null) {
       record.setChain(chain.toRecord());
     }
@@ -297,6 +344,6 @@ public final class Range {
 
   /** The state does not expire under an active segment, whose recovery builds on it. */
   private long getProducerStateExpiryMillis() {
-    return isIdle() && !producerState.isEmpty() ? producerStateExpiryMillis : Expiry.NEVER;
+    return isIdle() && getProducerStateBytes() > 0 ? producerStateExpiryMillis : Expiry.NEVER;
   }
 }

@@ -11,6 +11,7 @@ public final class RangeMemory {
 
   private long segmentBytes;
   private long producerStateBytes;
+  private int idleTransactionalRangeCount;
 
   RangeMemory() {}
 
@@ -26,12 +27,22 @@ public final class RangeMemory {
     return segmentBytes + producerStateBytes;
   }
 
+  /**
+   * Returns how many ranges are {@linkplain Range#isIdleWithOpenTransaction idle with an open
+   * transaction}.
+   */
+  public int getIdleTransactionalRangeCount() {
+    return idleTransactionalRangeCount;
+  }
+
   void addRange(Range range) {
+    idleTransactionalRangeCount += range.isIdleWithOpenTransaction() ? 1 : 0;
     segmentBytes += computeSegmentBytes(range);
     producerStateBytes += range.getProducerStateBytes();
   }
 
   void removeRange(Range range) {
+    idleTransactionalRangeCount -= range.isIdleWithOpenTransaction() ? 1 : 0;
     segmentBytes -= computeSegmentBytes(range);
     producerStateBytes -= range.getProducerStateBytes();
   }
@@ -46,6 +57,7 @@ public final class RangeMemory {
   private static long computeSegmentBytes(Range range) {
     return (long) range.getSealedSegmentCount() * SEALED_SEGMENT_SIZE_BYTES
         + (range.getChain() == null ? 0 : EMPTY_CHAIN_SIZE_BYTES)
+        + range.getTransactions().estimateRetainedBytes()
         + (range.isIdle() ? 0 : ACTIVE_SEGMENT_SIZE_BYTES);
   }
 }

@@ -2,6 +2,7 @@ package io.seglog.protocol.frame;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Frames;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
@@ -15,6 +16,7 @@ import io.seglog.protocol.message.Route;
  * command: u8 0 | i32 id | range id | i64 offset     subscribe
  *          u8 1 | i32 id                             unsubscribe
  *          u8 2 | i32 creditBytes                    allow that many more bytes of batches
+ *          u8 3 | i32 id | range id | i64 offset     subscribe with READ_UNCOMMITTED
  * push:    u8 0 | i32 id | i32 sizeBytes | batches
  *          u8 1 | i32 id | Route
  *          u8 2 | i32 id                             ended: the offset is in a sealed segment
@@ -27,6 +29,7 @@ public final class SubscriptionFrames {
   private static final int SUBSCRIBE = 0;
   private static final int UNSUBSCRIBE = 1;
   private static final int CREDIT = 2;
+  private static final int SUBSCRIBE_UNCOMMITTED = 3;
 
   private static final int BATCHES = 0;
   private static final int ROUTE = 1;
@@ -35,7 +38,7 @@ public final class SubscriptionFrames {
 
   /** Receives a consumer's commands. */
   public interface CommandHandler {
-    void onSubscribe(int subscriptionId, RangeId rangeId, long offset);
+    void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation);
 
     void onUnsubscribe(int subscriptionId);
 
@@ -58,7 +61,13 @@ public final class SubscriptionFrames {
 
   public static void writeSubscribe(
       ByteBuf frame, int subscriptionId, RangeId rangeId, long offset) {
-    rangeId.writeTo(frame.writeByte(SUBSCRIBE).writeInt(subscriptionId));
+    writeSubscribe(frame, subscriptionId, rangeId, offset, Isolation.READ_COMMITTED);
+  }
+
+  public static void writeSubscribe(
+      ByteBuf frame, int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
+    int kind = isolation == Isolation.READ_COMMITTED ? SUBSCRIBE : SUBSCRIBE_UNCOMMITTED;
+    rangeId.writeTo(frame.writeByte(kind).writeInt(subscriptionId));
     frame.writeLong(offset);
   }
 
@@ -76,9 +85,13 @@ public final class SubscriptionFrames {
       int kind = payload.readByte();
       int argument = payload.readInt();
       switch (kind) {
-        case SUBSCRIBE -> {
+        case SUBSCRIBE, SUBSCRIBE_UNCOMMITTED -> {
           Frames.requireReadable(payload, RangeId.SIZE_BYTES + Long.BYTES, "subscribe entry");
-          handler.onSubscribe(argument, RangeId.readFrom(payload), payload.readLong());
+          handler.onSubscribe(
+              argument,
+              RangeId.readFrom(payload),
+              payload.readLong(),
+              Isolation.fromFlag(kind == SUBSCRIBE));
         }
         case UNSUBSCRIBE -> handler.onUnsubscribe(argument);
         case CREDIT -> handler.onCredit(argument);

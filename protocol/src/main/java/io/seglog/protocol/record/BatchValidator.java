@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks a producer's batch, so that every stored batch can be read by every consumer. */
 public final class BatchValidator {
-  private static final int TRANSACTIONAL_FLAG = 0x10;
-  private static final int CONTROL_FLAG = 0x20;
 
   private final BatchView batch = new BatchView();
   private final RecordCursor cursor = new RecordCursor(/* isStrict= */ true);
@@ -32,9 +30,8 @@ public final class BatchValidator {
     batch.wrapBuffer(buffer, startIndex);
     try (cursor) {
       checkFraming(sizeBytes);
-      if ((batch.getAttributes() & (TRANSACTIONAL_FLAG | CONTROL_FLAG)) != 0) {
-        return Failures.create(
-            ErrorCode.UNSUPPORTED, "transactional and control batches are not supported");
+      if (batch.isControl()) {
+        return Failures.create(ErrorCode.UNSUPPORTED, "only a broker may write a control batch");
       }
       checkHeaderFields();
       checkRecords();
@@ -73,7 +70,8 @@ public final class BatchValidator {
   }
 
   private void checkHeaderFields() {
-    if ((batch.getAttributes() & ~Compression.ATTRIBUTE_MASK) != 0) {
+    if ((batch.getAttributes() & ~(Compression.ATTRIBUTE_MASK | BatchView.TRANSACTIONAL_FLAG))
+        != 0) {
       throw new MalformedDataException(
           "batch attributes=0x%x has flags that only a broker may set"
               .formatted(batch.getAttributes()));
@@ -84,7 +82,7 @@ public final class BatchValidator {
           "batch recordCount=%d must be positive and one more than lastOffsetDelta=%d"
               .formatted(recordCount, batch.getLastOffsetDelta()));
     }
-    if (batch.getProducerId() != BatchView.NO_PRODUCER_ID
+    if ((batch.getProducerId() != BatchView.NO_PRODUCER_ID || batch.isTransactional())
         && (batch.getProducerId() < 0
             || batch.getProducerEpoch() < 0
             || batch.getBaseSequence() < 0)) {

@@ -88,6 +88,16 @@ public final class SparseBatchWriter {
     recordEndOffset = offset + 1;
   }
 
+  /** Copies a whole batch, which keeps its header. */
+  public void copyBatch(BatchView source) {
+    closeBatches(source.getBaseOffset());
+    source.copyBytesTo(closedBatches);
+    closedBytes += source.getSizeBytes();
+    maxTimestamp = Math.max(maxTimestamp, source.getMaxTimestamp());
+    leaderEpoch = source.getLeaderEpoch();
+    baseOffset = source.getEndOffset();
+  }
+
   /** Covers the offsets below {@code endOffset}, which must exceed that of every copied record. */
   public void closeBatches(long endOffset) {
     if (builder.getRecordCount() > 0) {

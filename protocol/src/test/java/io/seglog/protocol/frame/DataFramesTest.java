@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.ErrorCode;
@@ -167,7 +168,7 @@ class DataFramesTest {
     }
 
     @Override
-    public void onSubscribe(int subscriptionId, RangeId rangeId, long offset) {
+    public void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
       addEntry("subscribe", subscriptionId, rangeId, offset);
     }
 

@@ -78,8 +78,8 @@ class BatchValidatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0x10, 0x20})
-  void refusesTransactionalAndControlBatches(int attributes) {
+  @ValueSource(ints = {0x20, 0x30})
+  void refusesControlBatches(int attributes) {
     ByteBuf batch = repairFraming(buildBatch().setShort(ATTRIBUTES_INDEX, attributes));
 
     assertThat(validateBatch(batch).getCode()).isEqualTo(ErrorCode.UNSUPPORTED);
@@ -234,5 +234,20 @@ class BatchValidatorTest {
         buffer.setInt(LENGTH_INDEX, buffer.writerIndex() - BatchView.PREFIX_SIZE_BYTES), 0);
     batch.updateChecksum();
     return buffer;
+  }
+
+  @Test
+  void acceptsTransactionalBatchOnlyWithProducerId() {
+    var builder = new BatchBuilder(0);
+    builder.appendRecord(1, null, null, List.of());
+    short epoch = 0;
+
+    assertThat(
+            validateBatch(
+                repairFraming(builder.buildBatch(7, epoch, 0).setShort(ATTRIBUTES_INDEX, 0x10))))
+        .isNull();
+    assertInvalid(
+        repairFraming(builder.buildBatch(-1, epoch, 0).setShort(ATTRIBUTES_INDEX, 0x10)),
+        "producerId=-1");
   }
 }

@@ -232,7 +232,10 @@ public final class Compactor {
     context.callShard(
         Operation.newBuilder()
             .setListSegments(
-                ListSegments.newBuilder().setRange(rangeId.toKey()).setFromOffset(fromOffset)),
+                ListSegments.newBuilder()
+                    .setRange(rangeId.toKey())
+                    .setFromOffset(fromOffset)
+                    .setIncludesAborts(true)),
         Result.forwardFailure(
             callback,
             result -> {

@@ -17,6 +17,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
+import io.seglog.replication.read.AbortFilter;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -248,16 +249,32 @@ final class RangePass {
   }
 
   private void scanSegment(int index, SegmentScan.Handler handler, Runnable onSuccess) {
-    var scan =
-        new SegmentScan(
-            context,
-            rangeId,
-            segments.get(index),
-            handler,
-            Result.forwardFailure(callback, _ -> onSuccess.run()));
+    SegmentInfo segment = segments.get(index);
+    Consumer<Result<Empty>> done = Result.forwardFailure(callback, _ -> onSuccess.run());
     // A segment without survivors completes inline, so a direct call could recurse once per
     // segment.
-    context.getEventLoop().execute(scan::runStep);
+    context
+        .reader()
+        .getAbortScanner()
+        .findAborts(
+            rangeId,
+            segment,
+            segment.getBaseOffset(),
+            segment.getEndOffset(),
+            Result.forwardFailure(
+                callback,
+                aborts ->
+                    context
+                        .getEventLoop()
+                        .execute(
+                            new SegmentScan(
+                                    context,
+                                    rangeId,
+                                    segment,
+                                    new AbortFilter(aborts),
+                                    handler,
+                                    done)
+                                ::runStep)));
   }
 
   private final class Indexer implements SegmentScan.Handler {

@@ -88,6 +88,14 @@ final class RecordSelector {
   }
 
   void indexBatch(BatchView batch) {
+    if (batch.isControl()) {
+      if (isLastBatch(batch)
+          && batch.getBaseOffset() >= startOffset
+          && batch.getBaseOffset() < endOffset) {
+        survivors.set((int) (batch.getBaseOffset() - startOffset));
+      }
+      return;
+    }
     try (cursor) {
       cursor.openBatch(batch);
       while (cursor.nextRecord() && cursor.getOffset() < endOffset) {
@@ -120,6 +128,12 @@ final class RecordSelector {
    * larger than their compressed source. The next call must then pass the same batch.
    */
   boolean copySurvivors(BatchView batch, SparseBatchWriter writer, int maxPendingBytes) {
+    if (batch.isControl()) {
+      if (isLastBatch(batch)) {
+        writer.copyBatch(batch);
+      }
+      return true;
+    }
     if (nextRecordIndex == NO_OPEN_BATCH) {
       if (findCandidateOffset(batch.getBaseOffset()) >= batch.getEndOffset()) {
         return true;
@@ -140,6 +154,11 @@ final class RecordSelector {
       }
     }
     return false;
+  }
+
+  /** Not every Kafka client advances over an empty batch, so a marker at the end stays. */
+  private boolean isLastBatch(BatchView batch) {
+    return batch.getEndOffset() - 1 == pass.getLastOffset();
   }
 
   /** The first key that does not fit ends the pass. */

@@ -14,13 +14,17 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
+import io.seglog.replication.read.AbortFilter;
 import io.seglog.runtime.loop.FanOut;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Reads one sealed segment at a limited rate, and processes each chunk while it reads the next. */
 final class SegmentScan {
-  /** What a scan does with a segment. Only {@link #processBatch} runs on the compaction thread. */
+  /**
+   * What a scan does with the batches that are not aborted. Only {@link #processBatch} runs on the
+   * compaction thread.
+   */
   interface Handler {
     /** Returns the next offset to read from {@code offset} on. No batch is being processed. */
     long skipOffsets(long offset);
@@ -40,6 +44,7 @@ final class SegmentScan {
   private final CompactionContext context;
   private final SegmentKey key;
   private final SegmentInfo segment;
+  private final AbortFilter aborts;
   private final Handler handler;
   private final Consumer<Result<Empty>> callback;
   private ByteBuf nextChunk = Unpooled.EMPTY_BUFFER;
@@ -49,10 +54,12 @@ final class SegmentScan {
       CompactionContext context,
       RangeId rangeId,
       SegmentInfo segment,
+      AbortFilter aborts,
       Handler handler,
       Consumer<Result<Empty>> callback) {
     this.context = context;
     this.segment = segment;
+    this.aborts = aborts;
     this.handler = handler;
     this.callback = callback;
     key = new SegmentId(rangeId, segment.getEpoch()).toKey();
@@ -85,7 +92,7 @@ final class SegmentScan {
           while (chunk.isReadable()) {
             chunk.markReaderIndex();
             Frames.readVerifiedBatch(chunk, batch);
-            if (!handler.processBatch(batch)) {
+            if (!aborts.isAborted(batch) && !handler.processBatch(batch)) {
               chunk.resetReaderIndex();
               break;
             }

@@ -5,6 +5,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.replication.peer.ObservedRange;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.peer.Ticker;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.storage.StoredSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,11 @@ final class FollowedRange extends ObservedRange {
   @Override
   public @Nullable StoredSegment findLocalSegment(long offset) {
     return findLeasedSegment(replica.stored, offset);
+  }
+
+  @Override
+  public @Nullable TransactionTable getTransactions() {
+    return replica.producers.getTransactions();
   }
 
   void advanceCommitOffset(long offset) {

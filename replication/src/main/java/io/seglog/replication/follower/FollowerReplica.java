@@ -11,6 +11,7 @@ import io.seglog.replication.peer.Routes;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.storage.StoredSegment;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ final class FollowerReplica {
   final long openSequence;
   final int openedAtSeconds;
 
-  /** Covers only this segment. It saves recovery a scan. */
+  /** Saves recovery a scan. Only its transactions also cover earlier segments. */
   final ProducerTable producers = new ProducerTable();
 
   private long publishedCommitOffset;
@@ -83,7 +84,9 @@ final class FollowerReplica {
     startOffset = state.getStartOffset();
     route = Routes.createRoute(state);
     encodedState = state.toByteArray();
-    snapshotBytes = 2 * state.getProducerState().size();
+    snapshotBytes =
+        2 * (state.getProducerState().size() + state.getTransactions().getSerializedSize());
+    producers.setTransactions(ProducerSnapshots.restoreTransactions(state, openedAtSeconds));
     initialProducerCount = ProducerSnapshots.estimateProducerCount(state.getProducerState());
   }
 
@@ -95,6 +98,14 @@ final class FollowerReplica {
   ProducerTable computeProducerState() {
     ProducerTable table = ProducerSnapshots.restoreTable(decodeState(), openedAtSeconds);
     table.addBatches(producers);
+    TransactionTable transactions = producers.getTransactions();
+    if (transactions != null) {
+      // A copy, because a concurrent recovery may extend this replica.
+      table.setTransactions(
+          new TransactionTable(
+              transactions.createSnapshot(stored.getEndOffset(), openedAtSeconds),
+              openedAtSeconds));
+    }
     return table;
   }
 
@@ -116,6 +127,9 @@ final class FollowerReplica {
     }
     lastWriteTick = ticker.getTick();
     producers.recordBatch(batch, ticker.getSeconds());
+    if (batch.isControl()) {
+      releaseEndedTransactions();
+    }
     return stored.appendBatch(batch);
   }
 
@@ -157,5 +171,14 @@ final class FollowerReplica {
       return stream.getLocalBrokerId();
     }
     return route.getFollowerIds(segmentId.rangeId().getRecovererIndex(route.getFollowerIdsCount()));
+  }
+
+  /** The leader publishes its commit offset only while the replica has readers. */
+  private void releaseEndedTransactions() {
+    if (view == null) {
+      producers.discardEndedTransactions();
+    } else {
+      var _ = view.getLastStableOffset();
+    }
   }
 }

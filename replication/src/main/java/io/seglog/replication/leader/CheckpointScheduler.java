@@ -107,7 +107,7 @@ final class CheckpointScheduler {
       return 1;
     }
     captured.add(checkpoint);
-    return 1 + checkpoint.getProducerState().size() / BYTES_PER_WORK_UNIT;
+    return 1 + checkpoint.getSerializedSize() / BYTES_PER_WORK_UNIT;
   }
 
   private void saveCheckpoints(List<ProducerCheckpoint> captured, long committedBytes) {

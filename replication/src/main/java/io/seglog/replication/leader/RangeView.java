@@ -63,7 +63,7 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
 
   /** Keeps a config that has overtaken {@code newState}. */
   void publishState(RangeState newState) {
-    RangeState.Builder merged = newState.toBuilder().clearProducerState();
+    RangeState.Builder merged = newState.toBuilder().clearProducerState().clearTransactions();
     if (newState.getTopicVersion() < state.getTopicVersion()) {
       merged.setConfig(state.getConfig()).setTopicVersion(state.getTopicVersion());
     }

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
@@ -8,6 +9,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
@@ -15,6 +17,7 @@ import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.replication.recovery.SegmentEnd;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -66,7 +69,7 @@ final class SealProposal {
         .evictExpiredProducers(
             producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
     sealedProducerCount = producers.getProducerCount();
-    seal = addProducerState(context, end.seal(), producers);
+    seal = addProducerState(context, addTransactions(end, segment.getBaseOffset()), producers);
     empty = seal.getEndOffset() == segment.getBaseOffset();
   }
 
@@ -130,6 +133,22 @@ final class SealProposal {
               window.onCommandCompleted();
               onResult(command, result);
             });
+  }
+
+  /** A scan cannot find the aborts whose markers an unclean seal has lost, so it lists all. */
+  private Seal addTransactions(SegmentEnd end, long baseOffset) {
+    TransactionTable table = end.producers().getTransactions();
+    if (table == null) {
+      return end.seal();
+    }
+    RangeTransactions snapshot =
+        table.createSnapshot(end.seal().getEndOffset(), context.getSeconds());
+    return end.seal().toBuilder()
+        .setTransactions(
+            end.seal().getUnclean()
+                ? snapshot
+                : AbortedIntervals.summarizeAborts(snapshot, baseOffset))
+        .build();
   }
 
   private static Seal addProducerState(LeaderContext context, Seal seal, ProducerTable producers) {

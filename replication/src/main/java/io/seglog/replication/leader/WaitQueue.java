@@ -13,7 +13,9 @@ import java.util.Deque;
 import java.util.Queue;
 import java.util.function.Consumer;
 
-/** The appends and loads that wait while one range is loaded, recovered or rolled. */
+/**
+ * The appends and loads that wait while one range is loaded, recovered or rolled, or for a marker.
+ */
 final class WaitQueue {
   private static final int TIMEOUT_TICKS = 3 * Ticker.TICKS_PER_SECOND;
 
@@ -23,6 +25,12 @@ final class WaitQueue {
   /** A copy of an append. Whoever removes it from the queue must release it. */
   private record QueuedAppend(
       ByteBuf bytes, AppendOptions options, AppendListener listener, int tag) {}
+
+  /** Takes appends from a queue. */
+  interface Target {
+    /** Returns false if the append must stay in the queue. */
+    boolean tryAppend(BatchView batch, AppendOptions options, AppendListener listener, int tag);
+  }
 
   private final LeaderContext context;
   private final Deque<QueuedAppend> appends = new ArrayDeque<>(0);
@@ -80,14 +88,14 @@ final class WaitQueue {
     loadCallbacks.add(callback);
   }
 
-  /** Passes the oldest append to {@code segment}. Keeps it and returns false if it does not fit. */
-  boolean transferAppend(ActiveSegment segment) {
+  /** Passes the oldest append to {@code target}. Keeps it and returns false if it is not taken. */
+  boolean transferAppend(Target target) {
     // The append leaves the queue first, because its listener may add another inline.
     QueuedAppend append = appends.remove();
     var batch = new BatchView();
     batch.wrapBuffer(append.bytes(), 0);
     transferring = true;
-    boolean isTaken = segment.tryAppend(batch, append.options(), append.listener(), append.tag());
+    boolean isTaken = target.tryAppend(batch, append.options(), append.listener(), append.tag());
     transferring = false;
     if (!isTaken) {
       appends.addFirst(append);

@@ -5,6 +5,7 @@ import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.Failure;
 import io.seglog.replication.ReadableRange;
 import io.seglog.replication.TrafficCounter;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,16 @@ public abstract class ObservedRange extends TrafficCounter implements ReadableRa
   @Override
   public long getCommitOffset() {
     return commitOffset;
+  }
+
+  @Override
+  public long getLastStableOffset() {
+    TransactionTable transactions = getTransactions();
+    return transactions == null
+        ? commitOffset
+        : Math.max(
+            transactions.advanceLastStableOffset(commitOffset),
+            Math.min(getStartOffset(), commitOffset));
   }
 
   @Override

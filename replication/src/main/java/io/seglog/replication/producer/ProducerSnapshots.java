@@ -10,6 +10,7 @@ import io.seglog.protocol.message.ProducerEntry;
 import io.seglog.protocol.message.ProducerSnapshot;
 import io.seglog.protocol.message.RangeState;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts between a {@link ProducerTable} and the {@link ProducerSnapshot} that a seal stores in
@@ -32,6 +33,22 @@ public final class ProducerSnapshots {
     ProducerTable table = decodeSnapshot(state.getProducerState(), nowSeconds);
     if (state.getProducerState().isEmpty() && state.getSealedEndOffset() > 0) {
       table.markIncomplete();
+    }
+    table.setTransactions(restoreTransactions(state, nowSeconds));
+    return table;
+  }
+
+  /** Returns the transactions at the sealed end of a range, or null if it has none. */
+  public static @Nullable TransactionTable restoreTransactions(RangeState state, int nowSeconds) {
+    return state.hasTransactions()
+        ? new TransactionTable(state.getTransactions(), nowSeconds)
+        : null;
+  }
+
+  public static ProducerTable restoreCheckpoint(ProducerCheckpoint checkpoint, int nowSeconds) {
+    ProducerTable table = decodeSnapshot(checkpoint.getProducerState(), nowSeconds);
+    if (checkpoint.hasTransactions()) {
+      table.setTransactions(new TransactionTable(checkpoint.getTransactions(), nowSeconds));
     }
     return table;
   }
@@ -60,7 +77,12 @@ public final class ProducerSnapshots {
   /** {@code table} is the producer state at {@code endOffset}. */
   public static ProducerCheckpoint createCheckpoint(
       SegmentId segmentId, long endOffset, ProducerTable table, int nowSeconds) {
-    return ProducerCheckpoint.newBuilder()
+    var checkpoint = ProducerCheckpoint.newBuilder();
+    TransactionTable transactions = table.getTransactions();
+    if (transactions != null) {
+      checkpoint.setTransactions(transactions.createSnapshot(endOffset, nowSeconds));
+    }
+    return checkpoint
         .setSegment(segmentId.toKey())
         .setEndOffset(endOffset)
         .setProducerState(encodeSnapshot(table, nowSeconds))

@@ -58,6 +58,9 @@ public final class ProducerTable {
   private boolean incomplete;
   private @Nullable ProducerUsage usage;
 
+  /** Null until the range has a transactional batch. */
+  private @Nullable TransactionTable transactions;
+
   /** Counts this table, with all its later changes, in {@code newUsage} only. */
   public void attachUsage(ProducerUsage newUsage) {
     detachUsage();
@@ -68,6 +71,24 @@ public final class ProducerTable {
   public void detachUsage() {
     addUsage(-producerCount, -getHeapBytes());
     usage = null;
+  }
+
+  public @Nullable TransactionTable getTransactions() {
+    return transactions;
+  }
+
+  /** Replaces the transactions, which {@link #truncateTo} and {@link #addBatches} do not change. */
+  public void setTransactions(@Nullable TransactionTable newTransactions) {
+    long oldHeapBytes = getHeapBytes();
+    transactions = newTransactions;
+    addUsage(0, getHeapBytes() - oldHeapBytes);
+  }
+
+  /** Frees what only a replica that knows the commit offset needs. */
+  public void discardEndedTransactions() {
+    if (transactions != null) {
+      transactions.discardEndedTransactions();
+    }
   }
 
   public int getProducerCount() {
@@ -189,6 +210,13 @@ public final class ProducerTable {
 
   /** Records a batch that has its offset. */
   public void recordBatch(BatchView batch, int nowSeconds) {
+    if (batch.isTransactional()) {
+      recordTransactionalBatch(batch, nowSeconds);
+      if (batch.isControl()) {
+        // It has no sequence, and would reset those of a version 1 producer.
+        return;
+      }
+    }
     long producerId = batch.getProducerId();
     if (producerId != BatchView.NO_PRODUCER_ID) {
       int entry =
@@ -386,6 +414,15 @@ public final class ProducerTable {
     return offset;
   }
 
+  private void recordTransactionalBatch(BatchView batch, int nowSeconds) {
+    long oldHeapBytes = getHeapBytes();
+    if (transactions == null) {
+      transactions = new TransactionTable();
+    }
+    transactions.recordBatch(batch, nowSeconds);
+    addUsage(0, getHeapBytes() - oldHeapBytes);
+  }
+
   private SequenceStatus classifyUnexpectedSequence(int entry, BatchView batch) {
     if (findBatchIndex(entry, batch) >= 0) {
       return SequenceStatus.RETRY;
@@ -455,6 +492,7 @@ public final class ProducerTable {
   /** Moves {@code retainedEntries} to a new array for {@code capacity} entries. */
   private void rebuildTable(int[] retainedEntries, int capacity) {
     var rebuilt = new ProducerTable();
+    rebuilt.transactions = transactions;
     rebuilt.entries = new int[computeArrayLength(capacity)];
     rebuilt.slotMask = rebuilt.entries.length / ENTRY_LENGTH - 1;
     for (int entry : retainedEntries) {
@@ -468,7 +506,8 @@ public final class ProducerTable {
   }
 
   private long getHeapBytes() {
-    return (long) entries.length * Integer.BYTES;
+    return (long) entries.length * Integer.BYTES
+        + (transactions == null ? 0 : transactions.getHeapBytes());
   }
 
   private void addUsage(long addedProducerCount, long addedHeapBytes) {

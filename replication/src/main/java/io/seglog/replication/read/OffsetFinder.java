@@ -3,6 +3,7 @@ package io.seglog.replication.read;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -37,14 +38,20 @@ final class OffsetFinder {
   }
 
   void findOffset(
-      LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
+      LeaderRange range,
+      long timestamp,
+      Isolation isolation,
+      Consumer<Result<FindOffsetResponse>> callback) {
     if (timestamp == ClientMethods.LATEST_TIMESTAMP) {
-      range.confirmCommitOffset(result ->
-          callback.accept(
-              result.map(offset ->
-                  createResponse(offset, NO_TIMESTAMP).toBuilder()
-                      .setStartOffset(range.getStartOffset())
-                      .build())));
+      confirmEndOffset(
+          range,
+          isolation,
+          result ->
+              callback.accept(
+                  result.map(offset ->
+                      createResponse(offset, NO_TIMESTAMP).toBuilder()
+                          .setStartOffset(range.getStartOffset())
+                          .build())));
     } else if (timestamp == ClientMethods.EARLIEST_TIMESTAMP) {
       locator.listFirstSegment(
           ListSegments.newBuilder().setRange(range.getRangeId().toKey()),
@@ -58,7 +65,9 @@ final class OffsetFinder {
                 callback.accept(Result.ofValue(createResponse(startOffset, NO_TIMESTAMP)));
               }));
     } else if (timestamp >= 0) {
-      range.confirmCommitOffset(
+      confirmEndOffset(
+          range,
+          isolation,
           Result.forwardFailure(
               callback,
               commitOffset ->
@@ -68,6 +77,16 @@ final class OffsetFinder {
           Result.ofFailure(
               ErrorCode.INVALID_REQUEST, "timestamp=" + timestamp + " must be at least -2"));
     }
+  }
+
+  private static void confirmEndOffset(
+      LeaderRange range, Isolation isolation, Consumer<Result<Long>> callback) {
+    range.confirmCommitOffset(result ->
+        callback.accept(
+            result.map(offset ->
+                isolation == Isolation.READ_COMMITTED
+                    ? Math.min(offset, range.getLastStableOffset())
+                    : offset)));
   }
 
   private static FindOffsetResponse createResponse(long offset, long timestamp) {
@@ -139,7 +158,11 @@ final class OffsetFinder {
         batch.wrapBuffer(batches, index);
         boolean hasMatch;
         try (cursor) {
-          hasMatch = batch.getMaxTimestamp() >= timestamp && advanceCursorToMatch();
+          hasMatch =
+              batch.getMaxTimestamp() >= timestamp
+                  && !batch.isControl()
+                  && batch.getBaseOffset() < commitOffset
+                  && advanceCursorToMatch();
         } catch (MalformedDataException | CodecUnavailableException e) {
           callback.accept(Result.ofFailure(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage())));
           return;

@@ -3,13 +3,17 @@ package io.seglog.replication.read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.seglog.membership.Member;
+import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.Segments;
+import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -25,11 +29,15 @@ import io.seglog.replication.ReadableRange;
 import io.seglog.replication.TrafficCounter;
 import io.seglog.replication.TrafficMeter;
 import io.seglog.replication.peer.Routes;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.StoredSegment;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link RangeReader}, and serves {@code FIND_OFFSET}. */
@@ -160,31 +168,127 @@ public final class RangeReadService implements RangeReader {
 
   @Override
   public long readCachedBatches(
-      ReadableRange range, long offset, int maxBytes, ByteBuf destination) {
+      ReadableRange range, long offset, Isolation isolation, int maxBytes, ByteBuf destination) {
     StoredSegment segment = findLocalSegment(range, offset);
     if (segment == null) {
       return offset;
     }
+    long limitOffset = getLimitOffset(range, segment);
+    TransactionTable transactions = range.getTransactions();
+    if (transactions != null && isolation == Isolation.READ_COMMITTED) {
+      limitOffset =
+          findUnfilteredEndOffset(
+              transactions, offset, Math.min(limitOffset, range.getLastStableOffset()));
+      if (limitOffset <= offset) {
+        return offset;
+      }
+    }
     int startIndex = destination.writerIndex();
-    long nextOffset =
-        segment.readCachedBatches(offset, getLimitOffset(range, segment), maxBytes, destination);
+    long nextOffset = segment.readCachedBatches(offset, limitOffset, maxBytes, destination);
     countRead(range, destination.writerIndex() - startIndex);
     return nextOffset;
   }
 
+  /**
+   * Returns an offset of at most {@code limitOffset} up to which no batch from {@code offset} on is
+   * aborted.
+   */
+  private static long findUnfilteredEndOffset(
+      TransactionTable transactions, long offset, long limitOffset) {
+    return offset < transactions.getSealedAbortEndOffset()
+        ? offset
+        : AbortedIntervals.streamOverlapping(transactions.getAborts(), offset, limitOffset)
+            .mapToLong(AbortedInterval::getFirstOffset)
+            .reduce(limitOffset, Math::min);
+  }
+
   @Override
   public void readBatches(
-      ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+      ReadableRange range,
+      long offset,
+      Isolation isolation,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback) {
     Consumer<Result<ByteBuf>> countingCallback =
         result -> {
           countRead(range, result.isSuccess() ? result.getValue().readableBytes() : 0);
           callback.accept(result);
         };
-    if (range instanceof LeaderRange leader) {
+    TransactionTable transactions = range.getTransactions();
+    if (transactions != null
+        && isolation == Isolation.READ_COMMITTED
+        && offset >= range.getStartOffset()
+        && offset < range.getCommitOffset()) {
+      readStableBatches(range, transactions, offset, maxBytes, countingCallback);
+    } else if (range instanceof LeaderRange leader) {
       readLedRange(leader, offset, maxBytes, countingCallback);
     } else {
       readFollowedRange(range, offset, maxBytes, countingCallback);
     }
+  }
+
+  private void readStableBatches(
+      ReadableRange range,
+      TransactionTable transactions,
+      long offset,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback) {
+    long limitOffset = range.getLastStableOffset();
+    if (offset >= limitOffset) {
+      callback.accept(Result.ofValue(Unpooled.EMPTY_BUFFER));
+      return;
+    }
+    Consumer<Result<ByteBuf>> done =
+        result ->
+            callback.accept(
+                result.isSuccess() || range instanceof LeaderRange
+                    ? result
+                    : Result.ofFailure(Routes.createRedirect(range.getRoute())));
+    BiFunction<ByteBuf, Stream<AbortedInterval>, ByteBuf> filter =
+        (batches, sealedAborts) -> {
+          long endOffset = Frames.findEndOffset(batches, offset);
+          return new AbortFilter(
+                  Stream.concat(
+                      sealedAborts.filter(abort -> abort.getFirstOffset() < endOffset),
+                      AbortedIntervals.streamOverlapping(
+                          transactions.getAborts(), offset, endOffset)))
+              .filterBatches(batches, limitOffset);
+        };
+    if (offset >= transactions.getSealedAbortEndOffset()) {
+      readCommittedBatches(
+          range,
+          offset,
+          maxBytes,
+          result -> done.accept(result.map(batches -> filter.apply(batches, Stream.empty()))));
+      return;
+    }
+    // A segment and its aborts come from one listing, because compaction removes both at once.
+    RangeId rangeId = range.getRangeId();
+    readLocatedSegment(
+        rangeId,
+        offset,
+        transactions.getSealedAbortEndOffset(),
+        maxBytes,
+        (segment, segmentDone) ->
+            segmentReader
+                .getAbortScanner()
+                .findAborts(
+                    rangeId,
+                    segment,
+                    offset,
+                    limitOffset,
+                    Result.forwardFailure(
+                        segmentDone,
+                        aborts ->
+                            readAnyReplica(
+                                rangeId,
+                                segment,
+                                offset,
+                                maxBytes,
+                                result ->
+                                    segmentDone.accept(
+                                        result.map(batches -> filter.apply(batches, aborts)))))),
+        done);
   }
 
   private void countRead(ReadableRange range, int sizeBytes) {
@@ -229,8 +333,16 @@ public final class RangeReadService implements RangeReader {
 
   @Override
   public void findOffset(
-      LeaderRange range, long timestamp, Consumer<Result<FindOffsetResponse>> callback) {
-    offsetFinder.findOffset(range, timestamp, callback);
+      LeaderRange range,
+      long timestamp,
+      Isolation isolation,
+      Consumer<Result<FindOffsetResponse>> callback) {
+    Runnable search = () -> offsetFinder.findOffset(range, timestamp, isolation, callback);
+    if (isolation == Isolation.READ_COMMITTED && timestamp != ClientMethods.EARLIEST_TIMESTAMP) {
+      range.resolveTransactions(search);
+    } else {
+      search.run();
+    }
   }
 
   private void handleFindOffset(RpcCall<FindOffsetRequest, FindOffsetResponse> call) {
@@ -245,14 +357,27 @@ public final class RangeReadService implements RangeReader {
         rangeId,
         Result.forwardFailure(
             call::sendResult,
-            range -> findOffset(range, request.getTimestamp(), call::sendResult)));
+            range ->
+                findOffset(
+                    range,
+                    request.getTimestamp(),
+                    Isolation.fromFlag(request.getReadCommitted()),
+                    call::sendResult)));
   }
 
   private void readCommittedBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
     Consumer<Consumer<Result<ByteBuf>>> anyReplicaRead =
-        done -> readLocatedSegment(rangeId, offset, maxBytes, done);
+        done ->
+            readLocatedSegment(
+                rangeId,
+                offset,
+                /* abortEndOffset= */ 0,
+                maxBytes,
+                (segment, segmentDone) ->
+                    readAnyReplica(rangeId, segment, offset, maxBytes, segmentDone),
+                done);
     StoredSegment localSegment = findLocalSegment(range, offset);
     if (localSegment == null) {
       anyReplicaRead.accept(callback);
@@ -264,7 +389,12 @@ public final class RangeReadService implements RangeReader {
 
   /** Asks the shard if the cached segment fails, since compaction may have replaced it. */
   private void readLocatedSegment(
-      RangeId rangeId, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
+      RangeId rangeId,
+      long offset,
+      long abortEndOffset,
+      int maxBytes,
+      BiConsumer<SegmentInfo, Consumer<Result<ByteBuf>>> segmentRead,
+      Consumer<Result<ByteBuf>> callback) {
     Runnable listedSegmentRead =
         () ->
             locator.findSegment(
@@ -276,14 +406,14 @@ public final class RangeReadService implements RangeReader {
                       if (offset < segment.getBaseOffset()) {
                         callback.accept(Result.ofValue(fillGap(offset, segment, maxBytes)));
                       } else {
-                        readAnyReplica(rangeId, segment, offset, maxBytes, callback);
+                        segmentRead.accept(segment, callback);
                       }
                     }));
-    SegmentInfo cached = locator.findCachedSegment(rangeId, offset);
+    SegmentInfo cached = locator.findCachedSegment(rangeId, offset, abortEndOffset);
     if (cached == null) {
       listedSegmentRead.run();
     } else {
-      readAnyReplica(rangeId, cached, offset, maxBytes, withFallback(callback, listedSegmentRead));
+      segmentRead.accept(cached, withFallback(callback, listedSegmentRead));
     }
   }
 

@@ -25,7 +25,10 @@ final class SegmentLocator {
   private static final int CACHE_SIZE_BYTES = 1 << 20;
   private static final int ENTRY_SIZE_BYTES = 512;
 
-  private record CachedSegment(SegmentInfo info, long listedAtNanos) {}
+  private static final int ABORT_SIZE_BYTES = 64;
+
+  /** {@code info} has the aborts whose markers are below {@code sealedEndOffset}. */
+  private record CachedSegment(SegmentInfo info, long sealedEndOffset, long listedAtNanos) {}
 
   /** A session has few concurrent reads, which must not all wait for an unavailable shard. */
   private final ShardMonitor shardMonitor;
@@ -35,13 +38,19 @@ final class SegmentLocator {
 
   SegmentLocator(Environment environment, MetadataService metadata) {
     clock = environment.clock();
-    cachedSegments = new LruCache<>(environment, CACHE_SIZE_BYTES, _ -> ENTRY_SIZE_BYTES);
+    cachedSegments =
+        new LruCache<>(
+            environment,
+            CACHE_SIZE_BYTES,
+            cached -> ENTRY_SIZE_BYTES + (long) cached.info().getAbortsCount() * ABORT_SIZE_BYTES);
     shardMonitor = new ShardMonitor(environment, metadata, "read_shortened_listings");
   }
 
-  @Nullable SegmentInfo findCachedSegment(RangeId rangeId, long offset) {
+  /** The result has all aborts with markers up to {@code abortEndOffset}. */
+  @Nullable SegmentInfo findCachedSegment(RangeId rangeId, long offset, long abortEndOffset) {
     CachedSegment cached = cachedSegments.findValue(rangeId);
     return cached != null
+            && cached.sealedEndOffset() >= abortEndOffset
             && offset >= cached.info().getBaseOffset()
             && offset < cached.info().getEndOffset()
             && clock.getNanoTime() - cached.listedAtNanos() < Segments.READ_LEASE_NANOS
@@ -56,7 +65,10 @@ final class SegmentLocator {
   void findSegment(RangeId rangeId, long offset, Consumer<Result<SegmentInfo>> callback) {
     long listedAtNanos = clock.getNanoTime();
     listFirstSegment(
-        ListSegments.newBuilder().setRange(rangeId.toKey()).setFromOffset(offset),
+        ListSegments.newBuilder()
+            .setRange(rangeId.toKey())
+            .setFromOffset(offset)
+            .setIncludesAborts(true),
         Result.forwardFailure(
             callback,
             page -> callback.accept(selectSegment(rangeId, offset, page, listedAtNanos))));
@@ -99,7 +111,8 @@ final class SegmentLocator {
     }
     SegmentInfo segment = page.getSegments(0);
     if (segment.hasEndOffset()) {
-      cachedSegments.putValue(rangeId, new CachedSegment(segment, listedAtNanos));
+      cachedSegments.putValue(
+          rangeId, new CachedSegment(segment, page.getSealedEndOffset(), listedAtNanos));
     }
     return Result.ofValue(segment);
   }

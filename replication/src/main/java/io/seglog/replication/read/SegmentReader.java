@@ -55,6 +55,7 @@ public final class SegmentReader {
   private final LocalReplicaReader localReader;
   private final BrokerRelay relay;
   private final LongAdder failoverCounter;
+  private final AbortScanner abortScanner;
 
   /** Tried last, since gossip does not report a hung disk that nobody writes to. */
   private final TimeoutPenalties penalties;
@@ -70,6 +71,7 @@ public final class SegmentReader {
     localReader = new LocalReplicaReader(context.store(), activeReplicas, checker);
     penalties = new TimeoutPenalties(context.environment().eventLoop());
     relay = new BrokerRelay(context.rpc(), context.membership());
+    abortScanner = new AbortScanner(context.environment(), this);
     failoverCounter =
         context
             .environment()
@@ -77,6 +79,10 @@ public final class SegmentReader {
             .registerCounter(
                 "read_failovers", "Reads that failed on one replica and moved to another.");
     context.rpc().registerMethod(ClientMethods.READ_SEGMENT, this::handleRead);
+  }
+
+  public AbortScanner getAbortScanner() {
+    return abortScanner;
   }
 
   /** Reads at least one batch. The buffer is valid only during {@code callback}. */
@@ -142,10 +148,14 @@ public final class SegmentReader {
         request,
         call.getChannel().getPeerBroker() == null ? MAX_CLIENT_QUEUE_NANOS : MAX_BROKER_QUEUE_NANOS,
         stored -> {
+          Result<ByteBuf> readable =
+              call.getChannel().getPeerBroker() == null
+                  ? stored.flatMap(NativeBatches::takePlainPrefix)
+                  : stored;
           Result<ByteBuf> result =
               AppendTimeEncoder.isNeededBy(call.getChannel().getPeerHello())
-                  ? stored.flatMap(AppendTimeEncoder::encodeBatches)
-                  : stored;
+                  ? readable.flatMap(AppendTimeEncoder::encodeBatches)
+                  : readable;
           if (result.isSuccess()) {
             ByteBuf batches = result.getValue();
             if (call.getChannel().getPeerBroker() == null) {

@@ -121,6 +121,7 @@ final class ProducerScans {
         Frames.readVerifiedBatch(batches, batch);
         scan.table().recordBatch(batch, context.ticker().getSeconds());
       }
+      scan.table().discardEndedTransactions();
       scheduleRead(scan, batch.getEndOffset());
     }
   }

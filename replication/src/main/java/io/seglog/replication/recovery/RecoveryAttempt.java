@@ -374,7 +374,7 @@ final class RecoveryAttempt {
     boolean usable = offset > stored.getBaseOffset() && offset <= seal.getEndOffset();
     ProducerTable table =
         usable
-            ? ProducerSnapshots.decodeSnapshot(checkpoint.getProducerState(), nowSeconds)
+            ? ProducerSnapshots.restoreCheckpoint(checkpoint, nowSeconds)
             : ProducerSnapshots.restoreTable(state, nowSeconds);
     recoveries.scans.submitScan(
         new ProducerScans.Scan(

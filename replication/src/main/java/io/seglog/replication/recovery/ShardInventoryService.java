@@ -20,6 +20,7 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.StoredSegment;
 import java.util.HashMap;
@@ -189,6 +190,9 @@ public final class ShardInventoryService {
                 .setSealedEndOffset(start.getEndOffset())
                 .build(),
             ticker.getSeconds());
+    if (start.hasTransactions()) {
+      table.setTransactions(new TransactionTable(start.getTransactions(), ticker.getSeconds()));
+    }
     recoveries.scans.submitScan(
         new ProducerScans.Scan(
             replica,

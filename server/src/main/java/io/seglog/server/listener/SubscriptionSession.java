@@ -3,6 +3,7 @@ package io.seglog.server.listener;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
@@ -14,6 +15,8 @@ import io.seglog.protocol.record.AppendTimeEncoder;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RangeReader;
 import io.seglog.replication.ReadableRange;
+import io.seglog.replication.producer.TransactionTable;
+import io.seglog.replication.read.NativeBatches;
 import io.seglog.replication.read.UncachedReadQueue;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
@@ -89,8 +92,8 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
   }
 
   @Override
-  public void onSubscribe(int subscriptionId, RangeId rangeId, long offset) {
-    var subscription = new Subscription(subscriptionId, offset);
+  public void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
+    var subscription = new Subscription(subscriptionId, offset, isolation);
     if (subscriptionsById.putIfAbsent(subscriptionId, subscription) != null) {
       throw new MalformedDataException("subscriptionId=" + subscriptionId + " is in use");
     }
@@ -177,6 +180,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
 
   private final class Subscription implements ReadableRange.Listener {
     private final int id;
+    private final Isolation isolation;
     private long nextOffset;
     private int announcedEpoch = -1;
 
@@ -189,7 +193,8 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     private boolean counted;
     private boolean ended;
 
-    Subscription(int id, long offset) {
+    Subscription(int id, long offset, Isolation isolation) {
+      this.isolation = isolation;
       this.id = id;
       nextOffset = offset;
     }
@@ -233,11 +238,20 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
         return;
       }
       pushChangedRoute(source);
+      if (precedesTransactionalBatch(source)) {
+        // The uncached read converts the batches, also those of sealed segments on other brokers.
+        if (source.isAtEnd(nextOffset, isolation)) {
+          scheduled = false;
+        } else {
+          queueUncachedRead();
+        }
+        return;
+      }
       int allocatedBytes = pushes.getAllocatedBytes();
       ByteBuf frame = pushes.beginEntry();
       int batchesIndex = SubscriptionFrames.beginBatches(frame, id);
       int maxBytes = limitReadBytes(MAX_CACHED_READ_BYTES);
-      long endOffset = reader.readCachedBatches(source, nextOffset, maxBytes, frame);
+      long endOffset = reader.readCachedBatches(source, nextOffset, isolation, maxBytes, frame);
       if (encodesAppendTime
           && AppendTimeEncoder.hasAppendTime(
               frame.slice(batchesIndex, frame.writerIndex() - batchesIndex))) {
@@ -248,7 +262,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       }
       int sizeBytes = SubscriptionFrames.endBatches(frame, batchesIndex);
       chargeBatches(sizeBytes, allocatedBytes);
-      if (sizeBytes > 0 || source.isAtEnd(nextOffset)) {
+      if (sizeBytes > 0 || source.isAtEnd(nextOffset, isolation)) {
         scheduleUnlessAtEnd(source);
       } else {
         handleCacheMiss(source);
@@ -259,7 +273,11 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       if (range != null && uncachedReads.tryReserveRead(this)) {
         counters.uncachedReads.increment();
         reader.readBatches(
-            range, nextOffset, limitReadBytes(MAX_UNCACHED_READ_BYTES), this::handleUncachedRead);
+            range,
+            nextOffset,
+            isolation,
+            limitReadBytes(MAX_UNCACHED_READ_BYTES),
+            this::handleUncachedRead);
       }
     }
 
@@ -289,13 +307,22 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       }
     }
 
+    private boolean precedesTransactionalBatch(ReadableRange source) {
+      TransactionTable transactions = source.getTransactions();
+      return transactions != null && nextOffset < transactions.getEndOffset();
+    }
+
+    private void queueUncachedRead() {
+      uncachedReads.addReader(this);
+      pushTask.requestRun();
+    }
+
     private void handleCacheMiss(ReadableRange source) {
       // The reader decides what to answer for an offset that seems to be out of range.
       if (nextOffset > source.getCommitOffset()
           || nextOffset < source.getStartOffset()
           || source.findLocalSegment(nextOffset) != null) {
-        uncachedReads.addReader(this);
-        pushTask.requestRun();
+        queueUncachedRead();
       } else {
         counters.catchUpRedirects.increment();
         cancel();
@@ -304,8 +331,12 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     }
 
     private void handleUncachedRead(Result<ByteBuf> stored) {
+      Result<ByteBuf> converted =
+          range != null && precedesTransactionalBatch(range)
+              ? stored.flatMap(batches -> NativeBatches.convertBatches(batches, nextOffset))
+              : stored;
       Result<ByteBuf> result =
-          encodesAppendTime ? stored.flatMap(AppendTimeEncoder::encodeBatches) : stored;
+          encodesAppendTime ? converted.flatMap(AppendTimeEncoder::encodeBatches) : converted;
       uncachedReads.releaseRead();
       pushTask.requestRun();
       if (result.isFailure()) {
@@ -337,7 +368,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
 
     private void scheduleUnlessAtEnd(ReadableRange source) {
       scheduled = false;
-      if (!source.isAtEnd(nextOffset)) {
+      if (!source.isAtEnd(nextOffset, isolation)) {
         schedulePush();
       }
     }

@@ -5,11 +5,10 @@ import io.seglog.membership.Membership;
 import io.seglog.metadata.recovery.ProducerReplay;
 import io.seglog.metadata.recovery.ShardInventory;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.ScanProducersRequest;
-import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.ShardInventoryRequest;
 import io.seglog.replication.recovery.ShardInventoryService;
@@ -133,20 +132,22 @@ final class ReplicaReader {
       return;
     }
     ProducerReplay.Scan scan = replay.segments().get(index);
-    SegmentInfo segment = scan.segment();
-    Member holder = membership.findMember(scan.brokerId());
-    if (holder == null) {
-      callback.accept(
-          Result.ofFailure(
-              ErrorCode.UNREACHABLE, "broker " + scan.brokerId() + " has been removed"));
+    ProducerCheckpoint start = replay.prepareScan(scan);
+    if (start == null) {
+      rpc.getEnvironment().eventLoop().execute(() -> scanSegment(replay, index + 1, callback));
       return;
     }
-    var request = ScanProducersRequest.newBuilder().setEndOffset(segment.getEndOffset());
-    request
-        .getStartBuilder()
-        .setSegment(new SegmentId(replay.rangeId(), segment.getEpoch()).toKey())
-        .setEndOffset(segment.getBaseOffset())
-        .setProducerState(replay.record().getProducerState());
+    int brokerId = scan.brokerId().orElseThrow();
+    Member holder = membership.findMember(brokerId);
+    if (holder == null) {
+      callback.accept(
+          Result.ofFailure(ErrorCode.UNREACHABLE, "broker " + brokerId + " has been removed"));
+      return;
+    }
+    var request =
+        ScanProducersRequest.newBuilder()
+            .setStart(start)
+            .setEndOffset(scan.segment().getEndOffset());
     rpc.call(
         Endpoint.ofRange(holder.info(), replay.rangeId()),
         ShardInventoryService.SCAN_PRODUCERS,
@@ -155,7 +156,7 @@ final class ReplicaReader {
         Result.forwardFailure(
             callback,
             checkpoint -> {
-              replay.record().setProducerState(checkpoint.getProducerState());
+              replay.applyScan(scan, checkpoint);
               scanSegment(replay, index + 1, callback);
             }));
   }

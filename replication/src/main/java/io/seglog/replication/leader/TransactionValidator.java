@@ -1,0 +1,98 @@
+package io.seglog.replication.leader;
+
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.record.ControlRecord;
+import io.seglog.replication.TransactionMode;
+import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.SequenceStatus;
+import io.seglog.replication.producer.Transaction;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which transaction of a range a batch joins or opens. Changes no state. */
+final class TransactionValidator {
+  private static final long NO_NUMBER = -1;
+
+  private TransactionValidator() {}
+
+  /** Returns the transaction that {@code batch} names. The records of version 1 name none. */
+  static long findNumber(BatchView batch, TransactionMode mode) {
+    if (batch.isControl()) {
+      return ControlRecord.parseBatch(batch).number();
+    }
+    return batch.isTransactional() && mode == TransactionMode.VERSION_2
+        ? TransactionNumbers.computeNumber(batch.getProducerId(), batch.getProducerEpoch())
+        : NO_NUMBER;
+  }
+
+  /**
+   * Returns why {@code batch} must be refused, or null. It then belongs to {@code latest} or, if it
+   * names a higher number, opens a transaction after the marker of {@code latest}.
+   *
+   * @param latest the last transaction of the batch's producer id in the range
+   */
+  static @Nullable Failure validateBatch(
+      BatchView batch, TransactionMode mode, @Nullable Transaction latest) {
+    if (!batch.isTransactional()) {
+      return latest == null
+          ? null
+          : createFailure(
+              ErrorCode.INVALID_TRANSACTION_STATE,
+              batch,
+              "the producer id is transactional, but the batch is not");
+    }
+    if (mode == TransactionMode.NONE) {
+      return createFailure(
+          ErrorCode.UNSUPPORTED,
+          batch,
+          "a transactional batch needs a Kafka request with a transactional id");
+    }
+    long number = findNumber(batch, mode);
+    boolean isOpenInEpoch =
+        latest != null && latest.isOpen() && latest.getProducerEpoch() == batch.getProducerEpoch();
+    if (number == NO_NUMBER) {
+      if (latest != null && batch.getProducerEpoch() < latest.getProducerEpoch()) {
+        return createFailure(ErrorCode.STALE_EPOCH, batch, "the producer has a newer epoch");
+      }
+      return latest != null && isOpenInEpoch && !latest.precedesGap()
+          ? null
+          : createFailure(
+              ErrorCode.INVALID_TRANSACTION_STATE,
+              batch,
+              "the range is not in an open transaction of the epoch");
+    }
+    return latest == null
+            || number > latest.getNumber()
+            || (number == latest.getNumber() && isOpenInEpoch)
+        ? null
+        : createFailure(
+            ErrorCode.STALE_EPOCH, batch, "transaction number=" + number + " has ended");
+  }
+
+  /**
+   * Refuses a batch that has the sequence of an earlier transaction's batch. KafkaJS gives the
+   * sequence of a failed batch to other records, which a duplicate's answer would lose.
+   */
+  static @Nullable Failure validateSequence(
+      BatchView batch, Transaction open, ProducerTable producers) {
+    SequenceStatus status = producers.checkSequence(batch, Long.MAX_VALUE);
+    return status == SequenceStatus.OLD_RETRY
+            || (status == SequenceStatus.RETRY
+                && producers.getOriginalOffset(batch) < open.getFirstOffset())
+        ? createFailure(
+            ErrorCode.INVALID_TRANSACTION_STATE,
+            batch,
+            "sequence=" + batch.getBaseSequence() + " is that of a batch of an earlier transaction")
+        : null;
+  }
+
+  private static Failure createFailure(ErrorCode code, BatchView batch, String reason) {
+    return Failures.create(
+        code,
+        "producerId=%d, epoch=%d: %s"
+            .formatted(batch.getProducerId(), batch.getProducerEpoch(), reason));
+  }
+}

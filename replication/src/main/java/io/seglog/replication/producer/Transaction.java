@@ -1,0 +1,61 @@
+package io.seglog.replication.producer;
+
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** One transaction of one producer id in one range. Only {@link TransactionTable} changes it. */
+public final class Transaction {
+  static final long NO_MARKER = Long.MAX_VALUE;
+
+  final long producerId;
+  final short producerEpoch;
+  final long firstOffset;
+  long number;
+  long markerOffset = NO_MARKER;
+  int openSeconds;
+  int endSeconds;
+  boolean precedesGap;
+
+  /** The producer's preceding transaction, for as long as a seal may end below this one. */
+  @Nullable Transaction previous;
+
+  Transaction(
+      long producerId, short producerEpoch, long number, long firstOffset, int openSeconds) {
+    this.producerId = producerId;
+    this.producerEpoch = producerEpoch;
+    this.number = number;
+    this.firstOffset = firstOffset;
+    this.openSeconds = openSeconds;
+  }
+
+  public long getProducerId() {
+    return producerId;
+  }
+
+  public short getProducerEpoch() {
+    return producerEpoch;
+  }
+
+  public long getNumber() {
+    return number;
+  }
+
+  public long getFirstOffset() {
+    return firstOffset;
+  }
+
+  /** Returns whether the range has no marker of the transaction, committed or not. */
+  public boolean isOpen() {
+    return markerOffset == NO_MARKER;
+  }
+
+  /** Returns whether the range may have lost batches, and with them a marker, since it opened. */
+  public boolean precedesGap() {
+    return precedesGap;
+  }
+
+  /** Returns a lower bound of the time since the transaction opened. */
+  public long getAgeMillis(int nowSeconds) {
+    return TimeUnit.SECONDS.toMillis(Math.max(0, nowSeconds - openSeconds - 1));
+  }
+}

@@ -1,0 +1,179 @@
+package io.seglog.replication.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.seglog.protocol.AbortedIntervals;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.AbortedInterval;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ReadSegmentRequest;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.producer.TransactionTable;
+import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.limits.ConcurrencyLimiter;
+import io.seglog.runtime.limits.LruCache;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Completes the abort lists of sealed segments. The readers of a segment share one scan of its
+ * unlisted interval, whose result is cached.
+ */
+public final class AbortScanner {
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final int CACHE_SIZE_BYTES = 8 << 20;
+  private static final int ABORT_HEAP_BYTES = 64;
+  private static final int MAX_RUNNING_SCAN_COUNT = 4;
+
+  private final EventLoop eventLoop;
+  private final SegmentReader reader;
+  private final ConcurrencyLimiter limiter;
+  private final LongAdder scannedBytes;
+  private final LruCache<SegmentId, List<AbortedInterval>> abortsBySegment;
+  private final Map<SegmentId, List<Consumer<Result<List<AbortedInterval>>>>> waitersBySegment =
+      new HashMap<>();
+
+  AbortScanner(Environment environment, SegmentReader reader) {
+    this.reader = reader;
+    eventLoop = environment.eventLoop();
+    limiter = new ConcurrencyLimiter(eventLoop, MAX_RUNNING_SCAN_COUNT);
+    abortsBySegment =
+        new LruCache<>(
+            environment, CACHE_SIZE_BYTES, aborts -> (aborts.size() + 2L) * ABORT_HEAP_BYTES);
+    scannedBytes =
+        environment
+            .metrics()
+            .registerCounter(
+                "read_abort_scan_bytes",
+                "Bytes that were read to find the aborts of sealed segments.");
+  }
+
+  /**
+   * Reports, possibly inline, the aborts with sealed markers that overlap the offsets [{@code
+   * startOffset}, {@code endOffset}) of {@code segment}, which was listed with its aborts.
+   */
+  public void findAborts(
+      RangeId rangeId,
+      SegmentInfo segment,
+      long startOffset,
+      long endOffset,
+      Consumer<Result<Stream<AbortedInterval>>> callback) {
+    Map<Boolean, List<AbortedInterval>> byUnlisted =
+        AbortedIntervals.streamOverlapping(segment.getAbortsList(), startOffset, endOffset)
+            .collect(
+                Collectors.partitioningBy(
+                    abort -> abort.getProducerId() == AbortedIntervals.UNLISTED_PRODUCER_ID));
+    Stream<AbortedInterval> listed = requireNonNull(byUnlisted.get(false)).stream();
+    List<AbortedInterval> unlisted = requireNonNull(byUnlisted.get(true));
+    if (unlisted.isEmpty()) {
+      callback.accept(Result.ofValue(listed));
+      return;
+    }
+    loadAborts(
+        new SegmentId(rangeId, segment.getEpoch()),
+        segment,
+        unlisted.getFirst(),
+        result ->
+            callback.accept(
+                result.map(scanned ->
+                    Stream.concat(
+                        AbortedIntervals.streamOverlapping(scanned, startOffset, endOffset),
+                        listed))));
+  }
+
+  private void loadAborts(
+      SegmentId segmentId,
+      SegmentInfo segment,
+      AbortedInterval interval,
+      Consumer<Result<List<AbortedInterval>>> callback) {
+    List<AbortedInterval> cached = abortsBySegment.findValue(segmentId);
+    if (cached != null) {
+      callback.accept(Result.ofValue(cached));
+      return;
+    }
+    List<Consumer<Result<List<AbortedInterval>>>> waiters =
+        waitersBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>());
+    waiters.add(callback);
+    if (waiters.size() == 1) {
+      long endOffset = Math.min(interval.getMarkerOffset() + 1, segment.getEndOffset());
+      limiter.<Result<List<AbortedInterval>>>submitTask(
+          done ->
+              new Scan(segmentId, segment, endOffset, done).readChunk(interval.getFirstOffset()),
+          result -> {
+            if (result.isSuccess()) {
+              abortsBySegment.putValue(segmentId, result.getValue());
+            }
+            waitersBySegment.remove(segmentId);
+            waiters.forEach(waiter -> waiter.accept(result));
+          });
+    }
+  }
+
+  private final class Scan {
+    private final SegmentId segmentId;
+    private final SegmentInfo segment;
+    private final long endOffset;
+    private final Consumer<Result<List<AbortedInterval>>> callback;
+    private final TransactionTable table = new TransactionTable();
+
+    Scan(
+        SegmentId segmentId,
+        SegmentInfo segment,
+        long endOffset,
+        Consumer<Result<List<AbortedInterval>>> callback) {
+      this.segmentId = segmentId;
+      this.segment = segment;
+      this.endOffset = endOffset;
+      this.callback = callback;
+    }
+
+    void readChunk(long offset) {
+      if (offset >= endOffset) {
+        callback.accept(Result.ofValue(table.getAborts()));
+        return;
+      }
+      var request =
+          ReadSegmentRequest.newBuilder()
+              .setSegment(segmentId.toKey())
+              .setOffset(offset)
+              .setMaxBytes(CHUNK_BYTES);
+      reader.readBatches(
+          request.build(),
+          segment.getReplicasList(),
+          Result.forwardFailure(callback, this::processChunk));
+    }
+
+    private void processChunk(ByteBuf batches) {
+      scannedBytes.add(batches.readableBytes());
+      var batch = new BatchView();
+      try {
+        for (ByteBuf remaining = batches.slice(); remaining.isReadable(); ) {
+          Frames.readVerifiedBatch(remaining, batch);
+          if (batch.isTransactional()) {
+            table.recordBatch(batch, /* nowSeconds= */ 0);
+          }
+        }
+      } catch (MalformedDataException e) {
+        callback.accept(Result.ofFailure(ErrorCode.DATA_DAMAGED, String.valueOf(e.getMessage())));
+        return;
+      }
+      table.discardEndedTransactions();
+      long nextOffset = batch.getEndOffset();
+      // A cached read completes inline, so a direct call would recurse once per read.
+      eventLoop.execute(() -> readChunk(nextOffset));
+    }
+  }
+}
