@@ -116,7 +116,7 @@ public enum Compression {
   }
 
   // Each optional library is referenced from its own class, which the JVM links on first use.
-  private static final class ZstdStreams {
+  static final class ZstdStreams {
     static OutputStream openCompressor(OutputStream output) throws IOException {
       return new ZstdOutputStreamNoFinalizer(output, RecyclingBufferPool.INSTANCE);
     }

@@ -10,6 +10,7 @@ import io.seglog.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.OptionalLong;
 import java.util.zip.GZIPInputStream;
 
@@ -32,11 +33,14 @@ final class PortablePayloads {
       return new GzipMemberStream(payload.slice());
     }
     checkFraming(compression, payload);
-    OptionalLong declaredBytes =
-        compression == Compression.ZSTD
-            ? ZstdFrames.findContentSize(payload)
-            : OptionalLong.empty();
-    InputStream content = compression.openDecompressor(payload, /* isStrict= */ true);
+    if (compression != Compression.ZSTD) {
+      return compression.openDecompressor(payload, /* isStrict= */ true);
+    }
+    OptionalLong declaredBytes = ZstdFrames.findContentSize(payload);
+    InputStream content =
+        ZstdFrames.hasSmallWindow(payload, declaredBytes)
+            ? PooledZstdStream.openDecompressor(payload)
+            : compression.openDecompressor(payload, /* isStrict= */ true);
     return declaredBytes.isEmpty()
         ? content
         : new DeclaredSizeStream(content, declaredBytes.getAsLong());
@@ -190,12 +194,30 @@ final class PortablePayloads {
           Zstd.getFrameContentSize(ByteBufUtil.getBytes(frame, frame.readerIndex(), headerBytes)));
     }
 
+    /** Requires a whole frame, and the result of {@link #findContentSize}. */
+    static boolean hasSmallWindow(ByteBuf frame, OptionalLong contentBytes) {
+      int startIndex = frame.readerIndex();
+      if ((frame.getByte(startIndex + DESCRIPTOR_INDEX) & SINGLE_SEGMENT_FLAG) != 0) {
+        return Long.compareUnsigned(contentBytes.orElseThrow(), PooledZstdStream.MAX_WINDOW_BYTES)
+            <= 0;
+      }
+      int maxExponent = Integer.numberOfTrailingZeros(PooledZstdStream.MAX_WINDOW_BYTES);
+      return frame.getUnsignedByte(startIndex + WINDOW_INDEX) <= (maxExponent - 10) << 3;
+    }
+
+    /** Every fetch checks the frames of its batches, so this avoids a copy if it can. */
+    private static long measureFrame(ByteBuf payload) {
+      ByteBuffer view = payload.nioBuffer().slice();
+      return view.isDirect()
+          ? Zstd.findFrameCompressedSize(view)
+          : Zstd.findFrameCompressedSize(ByteBufUtil.getBytes(payload));
+    }
+
     static void checkFrame(ByteBuf payload) throws IOException {
       try {
         if (!payload.isReadable(Integer.BYTES)
             || payload.getIntLE(payload.readerIndex()) != MAGIC
-            || Zstd.findFrameCompressedSize(ByteBufUtil.getBytes(payload))
-                != payload.readableBytes()) {
+            || measureFrame(payload) != payload.readableBytes()) {
           throw new IOException("payload must be exactly one zstd frame");
         }
       } catch (ZstdException e) {
