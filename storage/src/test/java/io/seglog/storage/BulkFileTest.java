@@ -95,6 +95,20 @@ final class BulkFileTest {
   }
 
   @Test
+  void freesPartialBlocksAroundHolesIfSpaceIsLow() {
+    appendRounds(8 * ROUNDS_PER_FILE, false);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    fixture.disk.limitFreeBytes(20L * FILE_BYTES);
+
+    fixture.store.deleteSegment(fixture.getSegment(0));
+    fixture.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(fixture.disk.getUsedBytes())
+        .isLessThan(fixture.getSegment(1).getSizeBytes() * 102 / 100);
+    fixture.assertContents(1, 8 * ROUNDS_PER_FILE);
+  }
+
+  @Test
   void recyclesBulkFilesOnlyForLargeChunksAndIgnoresTheirStaleSupplements() {
     appendRounds(4 * ROUNDS_PER_FILE, true);
     fixture.store.listSegments().forEach(fixture.store::deleteSegment);

@@ -202,9 +202,11 @@ public final class CleaningPolicy {
   }
 
   private boolean hasUrgentGarbage(DataFile file) {
+    // Holes leave a partial block at both ends of each chunk of a bulk file.
+    boolean needsCopy = !file.isFinal() || (file.bulk && file.holeBytes > 0);
     return !file.hasUnpunchedGarbage
         && file.getGarbageRatio()
-            >= (!file.isFinal() && space.isLow() ? URGENT_LOG_GARBAGE_RATIO : URGENT_GARBAGE_RATIO);
+            >= (needsCopy && space.isLow() ? URGENT_LOG_GARBAGE_RATIO : URGENT_GARBAGE_RATIO);
   }
 
   private List<DataFile> selectBackgroundWork() {
