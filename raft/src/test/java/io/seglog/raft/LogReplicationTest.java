@@ -3,6 +3,7 @@ package io.seglog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.raft.RaftEntry;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +141,27 @@ class LogReplicationTest {
     follower.diskHung = false;
     group.assertConvergence("ABC");
     assertThat(group.eventCounts).containsKey(RaftEvent.SNAPSHOTS_INSTALLED);
+  }
+
+  @Test
+  void completesSnapshotTransferThatOutlastsSeveralCompactions() {
+    var group = new TestGroup("ABC", new RaftOptions(1500, 1 << 20), 1);
+    group.getNode('A').setLowMemory(true);
+    group.commitCommands('A', "AB", 1000);
+
+    // The link carries one of the snapshot's 26 chunks per step.
+    for (int step = 0; step < 40; step++) {
+      var chunkCount = new AtomicInteger();
+      group.getNode('A').onTick(0);
+      group.exchangeMessages(
+          "ABC",
+          message ->
+              !message.getAppendRequest().hasSnapshotChunk() || chunkCount.incrementAndGet() == 1);
+      group.commitCommands('A', "AB", 4);
+    }
+
+    assertThat(group.eventCounts).containsEntry(RaftEvent.SNAPSHOTS_INSTALLED, 1L);
+    assertThat(group.getNode('C').getCommitIndex()).isGreaterThan(1100);
   }
 
   /** Only B is low on memory. */
