@@ -6,8 +6,10 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.kafka.access.AccessApis;
 import io.seglog.kafka.admin.AdminOperations;
 import io.seglog.kafka.admin.ConfigHandler;
+import io.seglog.kafka.admin.ConfigResourceLister;
 import io.seglog.kafka.admin.DeletionHandler;
 import io.seglog.kafka.admin.LogDirectoryHandler;
+import io.seglog.kafka.admin.PlacementHandler;
 import io.seglog.kafka.admin.TopicCreator;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.BrokerServices;
@@ -209,5 +211,7 @@ final class KafkaAdapter {
     new TopicCreator(operations).registerApis(registry);
     new DeletionHandler(operations).registerApis(registry);
     new ConfigHandler(operations).registerApis(registry);
+    new ConfigResourceLister(operations).registerApis(registry);
+    new PlacementHandler(operations).registerApis(registry);
   }
 }

@@ -258,6 +258,7 @@ final class BrokerStartup {
     return new KafkaListener(
         new BrokerServices(
             context.clusterId(),
+            BrokerConfig.ALL_SETTINGS,
             dataLoops,
             control.membership().getShardMap(),
             control.environment().eventLoop(),

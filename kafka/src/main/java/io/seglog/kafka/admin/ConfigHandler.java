@@ -8,14 +8,16 @@ import io.seglog.kafka.cluster.MinorityRouting;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
-import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.TopicInfo;
-import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.loop.FanOut;
+import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.ResourceKind;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +50,9 @@ public record ConfigHandler(AdminOperations operations) {
 
   private static final ApiError RESOURCE_REFUSED =
       new ApiError(
-          Errors.INVALID_REQUEST, "only topics can be configured through the Kafka protocol");
+          Errors.INVALID_REQUEST,
+          "only topics can be configured through the Kafka protocol; see seglog topic defaults and"
+              + " the broker settings");
 
   public void registerApis(ApiRegistry registry) {
     registry.registerApi(
@@ -111,7 +115,7 @@ public record ConfigHandler(AdminOperations operations) {
     FanOut.<DescribeConfigsResource, DescribeConfigsResult>collectValues(
         listDistinctResources(call.getRequest().data().resources()),
         (resource, done) ->
-            describeResource(resource, result -> done.accept(reserveMemory(call, result))),
+            describeResource(call, resource, result -> done.accept(reserveMemory(call, result))),
         results -> call.sendResponse(new DescribeConfigsResponseData().setResults(results)));
   }
 
@@ -143,7 +147,9 @@ public record ConfigHandler(AdminOperations operations) {
   }
 
   private void describeResource(
-      DescribeConfigsResource resource, Consumer<DescribeConfigsResult> callback) {
+      KafkaCall<?> call,
+      DescribeConfigsResource resource,
+      Consumer<DescribeConfigsResult> callback) {
     var topic = TopicSelector.ofName(resource.resourceName());
     switch (ConfigResource.Type.forId(resource.resourceType())) {
       case TOPIC ->
@@ -159,31 +165,41 @@ public record ConfigHandler(AdminOperations operations) {
                               lookup.isSuccess()
                                   ? describeTopicConfig(lookup.getValue().getConfigOverridesList())
                                   : List.of())));
-      case BROKER ->
-          callback.accept(createDescription(resource, ApiError.NONE, describeBrokerConfig()));
+      case BROKER, BROKER_LOGGER -> callback.accept(describeBroker(call, resource));
       default -> callback.accept(createDescription(resource, RESOURCE_REFUSED, List.of()));
     }
   }
 
-  /** Returns the Kafka broker settings that tools consult before they create topics. */
-  private List<DescribeConfigsResourceResult> describeBrokerConfig() {
-    Settings settings = operations.context().getSettings();
-    return List.of(
-        describeBrokerSetting(
-            "auto.create.topics.enable", settings.getValue(KafkaSettings.AUTO_CREATE_TOPICS)),
-        describeBrokerSetting(
-            "num.partitions", settings.getValue(KafkaSettings.DEFAULT_PARTITION_COUNT)),
-        describeBrokerSetting("default.replication.factor", TopicCreator.REPLICA_COUNT),
-        describeBrokerSetting(
-            "message.max.bytes", TopicConfigs.resolveConfig(List.of()).getMaxBatchBytes()));
-  }
-
-  private static DescribeConfigsResourceResult describeBrokerSetting(String key, Object value) {
-    return new DescribeConfigsResourceResult()
-        .setName(key)
-        .setValue(value.toString())
-        .setReadOnly(true)
-        .setConfigSource(ConfigSource.STATIC_BROKER_CONFIG.id());
+  /**
+   * Kafka's keys are the same on all brokers of a usual cluster, and any client may read them. The
+   * settings need a request to their broker, and the permission to describe the cluster's configs.
+   */
+  private DescribeConfigsResult describeBroker(
+      KafkaCall<?> call, DescribeConfigsResource resource) {
+    var configs = new BrokerConfigs(operations.context());
+    TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
+    boolean isAllowed =
+        authorizer == null
+            || authorizer
+                .getPrincipal()
+                .isAllowed(Permission.DESCRIBE_CONFIGS, ResourceKind.CLUSTER, "");
+    int localId = operations.context().getMembership().getLocalMember().getBrokerId();
+    boolean isLocal = resource.resourceName().equals(String.valueOf(localId));
+    if (resource.resourceType() == ConfigResource.Type.BROKER.id()) {
+      var entries = new ArrayList<>(configs.describeKafkaKeys());
+      entries.addAll(isAllowed && isLocal ? configs.describeSettings() : List.of());
+      return createDescription(resource, ApiError.NONE, entries);
+    } else if (!isAllowed) {
+      return createDescription(
+          resource, new ApiError(Errors.CLUSTER_AUTHORIZATION_FAILED), List.of());
+    }
+    return isLocal
+        ? createDescription(resource, ApiError.NONE, BrokerConfigs.describeLoggers())
+        : createDescription(
+            resource,
+            new ApiError(
+                Errors.INVALID_REQUEST, "resourceName must be this broker's id, " + localId),
+            List.of());
   }
 
   private static DescribeConfigsResult createDescription(

@@ -4,6 +4,7 @@ import io.seglog.groups.GroupService;
 import io.seglog.kafka.gateway.LinkMonitor;
 import io.seglog.membership.ShardMap;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record BrokerServices(
     String clusterId,
+    List<Setting<?>> knownSettings,
     List<RangeServices> dataLoops,
     ShardMap shardMap,
     EventLoop controlLoop,

@@ -3,6 +3,7 @@ package io.seglog.kafka.connection;
 import static java.util.Objects.requireNonNull;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -13,10 +14,16 @@ import org.apache.kafka.common.requests.ApiVersionsRequest;
 
 /** The APIs that one loop serves. It answers ApiVersions with the registered versions. */
 public final class ApiRegistry {
-  private static final String TRANSACTION_FEATURE = "transaction.version";
+  private record Feature(String name, int minLevel, int level) {}
 
-  /** KIP-890: each transaction has its own epoch, and needs no AddPartitionsToTxn. */
-  private static final short TRANSACTION_VERSION = 2;
+  private static final List<Feature> FEATURES =
+      List.of(
+          // KIP-890: each transaction has its own epoch, and needs no AddPartitionsToTxn.
+          new Feature("transaction.version", 1, 2),
+          // KIP-848: the consumer group protocol.
+          new Feature("group.version", 1, 1),
+          // Tools derive the release from it. Kafka 4.0 is the first with the other two features.
+          new Feature("metadata.version", 25, 25));
 
   private record Api<R extends AbstractRequest>(
       int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
@@ -56,21 +63,23 @@ public final class ApiRegistry {
 
   ApiVersionsResponseData listVersions(Errors error) {
     var response = new ApiVersionsResponseData().setErrorCode(error.code());
-    response
-        .supportedFeatures()
-        .add(
-            new ApiVersionsResponseData.SupportedFeatureKey()
-                .setName(TRANSACTION_FEATURE)
-                .setMinVersion((short) 1)
-                .setMaxVersion(TRANSACTION_VERSION));
-    response
-        .setFinalizedFeaturesEpoch(1)
-        .finalizedFeatures()
-        .add(
-            new ApiVersionsResponseData.FinalizedFeatureKey()
-                .setName(TRANSACTION_FEATURE)
-                .setMinVersionLevel(TRANSACTION_VERSION)
-                .setMaxVersionLevel(TRANSACTION_VERSION));
+    response.setFinalizedFeaturesEpoch(1);
+    for (Feature feature : FEATURES) {
+      response
+          .supportedFeatures()
+          .add(
+              new ApiVersionsResponseData.SupportedFeatureKey()
+                  .setName(feature.name())
+                  .setMinVersion((short) feature.minLevel())
+                  .setMaxVersion((short) feature.level()));
+      response
+          .finalizedFeatures()
+          .add(
+              new ApiVersionsResponseData.FinalizedFeatureKey()
+                  .setName(feature.name())
+                  .setMinVersionLevel((short) feature.level())
+                  .setMaxVersionLevel((short) feature.level()));
+    }
     apisByKey.forEach((key, api) -> {
       // librdkafka disables gzip, snappy and lz4 unless Produce is advertised from version 0.
       short minVersion = key == ApiKeys.PRODUCE ? 0 : getMinVersion(key);

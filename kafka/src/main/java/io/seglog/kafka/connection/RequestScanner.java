@@ -118,6 +118,7 @@ final class RequestScanner {
       case ALTER_CONFIGS -> Map.of("resources", resourceKey, "configs", List.of("name"));
       case INCREMENTAL_ALTER_CONFIGS ->
           Map.of("resources", resourceKey, "configs", List.of("name", "config_operation"));
+      case ELECT_LEADERS -> Map.of("topic_partitions", List.of("topic"));
       case DELETE_GROUPS -> Map.of("groups_names", List.of());
       default -> Map.of();
     };

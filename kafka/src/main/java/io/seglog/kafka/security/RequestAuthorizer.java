@@ -13,6 +13,7 @@ import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.AlterPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.AlterUserScramCredentialsRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeRequestData;
 import org.apache.kafka.common.message.ConsumerGroupDescribeResponseData;
@@ -35,6 +36,7 @@ import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTopicPartitionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeUserScramCredentialsRequestData;
+import org.apache.kafka.common.message.ElectLeadersRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
@@ -43,9 +45,11 @@ import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.ListConfigResourcesRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListPartitionReassignmentsRequestData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -159,11 +163,15 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
               data.groupId(),
               data.topics().stream().map(topic -> topic.name()));
       case DescribeLogDirsRequestData _,
+          ListPartitionReassignmentsRequestData _,
           DescribeAclsRequestData _,
           DescribeUserScramCredentialsRequestData _,
           DescribeClientQuotasRequestData _ ->
           checkCluster(Permission.DESCRIBE);
+      case ListConfigResourcesRequestData _ -> checkCluster(Permission.DESCRIBE_CONFIGS);
       case CreateAclsRequestData _,
+          ElectLeadersRequestData _,
+          AlterPartitionReassignmentsRequestData _,
           DeleteAclsRequestData _,
           AlterUserScramCredentialsRequestData _ ->
           checkCluster(Permission.ALTER);

@@ -435,6 +435,7 @@ class RequestCostTest {
       case "INT16" -> (short) 1;
       case "INT32" -> number;
       case "INT64" -> (long) number;
+      case "FLOAT64" -> (double) number;
       case "UUID" -> new Uuid(number, number);
       case "STRING" -> index < 0 ? TOPIC : content.createString(index);
       case "BYTES" -> ByteBuffer.allocate(0);

@@ -10,12 +10,14 @@ import io.seglog.systemtests.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,12 +25,16 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ElectionNotNeededException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
+import org.apache.kafka.common.errors.NoReassignmentInProgressException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AlterConfigsRequest;
@@ -160,7 +166,49 @@ class JavaClientsTest {
     }
     assertThat(listOverrides(resource)).containsExactly("segment.ms=5000");
     assertThat(listOverrides(new ConfigResource(ConfigResource.Type.BROKER, "1")))
-        .contains("auto.create.topics.enable=false");
+        .contains("auto.create.topics.enable=false", "log.retention.hours=168", "broker.id=1")
+        .noneMatch(entry -> entry.startsWith("repair.rate="));
+  }
+
+  @Test
+  void needsNoElectionAndRefusesReassignments() throws Exception {
+    var partition = new TopicPartition(createTopic(), 0);
+    var unknownPartition = new TopicPartition(partition.topic(), 1000);
+
+    var errors =
+        admin
+            .electLeaders(ElectionType.PREFERRED, Set.of(partition, unknownPartition))
+            .partitions()
+            .get();
+
+    assertThat(errors.get(partition)).containsInstanceOf(ElectionNotNeededException.class);
+    assertThat(errors.get(unknownPartition))
+        .containsInstanceOf(UnknownTopicOrPartitionException.class);
+    assertThat(admin.electLeaders(ElectionType.PREFERRED, null).partitions().get()).isEmpty();
+    assertThatThrownBy(
+            admin
+                    .alterPartitionReassignments(
+                        Map.of(
+                            partition, Optional.of(new NewPartitionReassignment(List.of(0, 1, 2)))))
+                    .all()
+                ::get)
+        .hasCauseInstanceOf(InvalidReplicaAssignmentException.class);
+    assertThatThrownBy(
+            admin.alterPartitionReassignments(Map.of(partition, Optional.empty())).all()::get)
+        .hasCauseInstanceOf(NoReassignmentInProgressException.class);
+    assertThat(admin.listPartitionReassignments().reassignments().get()).isEmpty();
+  }
+
+  @Test
+  void describesFeaturesLoggersAndConfigResources() throws Exception {
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, createTopic());
+    var logger = new ConfigResource(ConfigResource.Type.BROKER_LOGGER, "1");
+
+    assertThat(admin.listConfigResources().all().get())
+        .contains(topic, logger, new ConfigResource(ConfigResource.Type.BROKER, "2"));
+    assertThat(listOverrides(logger)).containsExactly("root=INFO");
+    assertThat(admin.describeFeatures().featureMetadata().get().finalizedFeatures())
+        .containsOnlyKeys("transaction.version", "group.version", "metadata.version");
   }
 
   @Test
