@@ -43,6 +43,7 @@ import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.jspecify.annotations.Nullable;
@@ -94,6 +95,40 @@ class KafkaSecurityTest extends SecuredClusterTest {
     runKcat(mechanism, PASSWORD, "-P -t " + topic).requireSuccess();
     assertThat(runKcat(mechanism, PASSWORD, "-C -e -t " + topic).requireSuccess())
         .isEqualTo("java\nkcat\n");
+  }
+
+  @Test
+  void confinesTransactionsToPrincipalsOfTheirIds() throws Exception {
+    cluster.getAdmin().createTopic("alice.transfers", 1, Map.of()).join();
+    Map<String, Object> ownerConfig = createSaslConfig("alice", PASSWORD);
+    Map<String, Object> otherConfig = createSaslConfig("limited", PASSWORD);
+    ownerConfig.put("transactional.id", "alice-1");
+    otherConfig.put("transactional.id", "alice-1");
+    try (var owner = createProducer(ownerConfig);
+        var ownerAdmin = Admin.create(ownerConfig);
+        var other = createProducer(otherConfig);
+        var otherAdmin = Admin.create(otherConfig)) {
+      owner.initTransactions();
+      owner.beginTransaction();
+      owner.send(new ProducerRecord<>("alice.transfers", "open")).get();
+
+      assertThatThrownBy(other::initTransactions)
+          .isInstanceOf(TransactionalIdAuthorizationException.class);
+      assertThatThrownBy(() -> otherAdmin.fenceProducers(List.of("alice-1")).all().get())
+          .hasCauseInstanceOf(TransactionalIdAuthorizationException.class);
+      assertThatThrownBy(() -> otherAdmin.describeTransactions(List.of("alice-1")).all().get())
+          .hasCauseInstanceOf(TransactionalIdAuthorizationException.class);
+      assertThatThrownBy(() ->
+              otherAdmin
+                  .describeProducers(List.of(new TopicPartition("alice.transfers", 0)))
+                  .all()
+                  .get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThat(otherAdmin.listTransactions().all().get()).isEmpty();
+      assertThat(ownerAdmin.listTransactions().all().get()).hasSize(1);
+
+      owner.commitTransaction();
+    }
   }
 
   @Test

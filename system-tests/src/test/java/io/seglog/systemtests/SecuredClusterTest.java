@@ -31,6 +31,7 @@ abstract class SecuredClusterTest {
         "alice",
         "allow alice all topic alice.*",
         "allow alice read group alice-*",
+        "allow alice write,describe transactional-id alice-*",
         "allow alice describe topic visible");
     files.addUser(
         "limited",

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Times the compaction of one partition on three brokers of each system, alternately. */
@@ -49,21 +50,7 @@ public final class CompactionBenchmark implements Callable<Integer> {
   @Option(names = "--compression", paramLabel = "CODEC", description = "The producer's codec.")
   String compression = "none";
 
-  @Option(
-      names = "--systems",
-      split = ",",
-      paramLabel = "NAME",
-      description = "seglog, kafka or both.")
-  List<String> systems = List.of("seglog", "kafka");
-
-  @Option(names = "--rounds", paramLabel = "N", description = "Runs of each system.")
-  int roundCount = 3;
-
-  @Option(
-      names = "--dir",
-      paramLabel = "D",
-      description = "Parent of the data directories, which hold three copies.")
-  Path directory = PeerProcesses.HOME.resolve("target");
+  @Mixin RoundOptions rounds = new RoundOptions();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new CompactionBenchmark()).execute(arguments));
@@ -71,17 +58,14 @@ public final class CompactionBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
-    Files.createDirectories(directory);
-    for (int round = 0; round < roundCount; round++) {
-      for (String system : systems) {
-        switch (system) {
-          case "seglog" -> runSeglog(round);
-          case "kafka" -> runKafka(round);
-          default ->
-              throw new IllegalArgumentException("system=" + system + " must be seglog or kafka");
-        }
+    rounds.runRounds((system, round) -> {
+      switch (system) {
+        case "seglog" -> runSeglog(round);
+        case "kafka" -> runKafka(round);
+        default ->
+            throw new IllegalArgumentException("system=" + system + " must be seglog or kafka");
       }
-    }
+    });
     return 0;
   }
 
@@ -100,7 +84,7 @@ public final class CompactionBenchmark implements Callable<Integer> {
                 "0s"),
             List.of(),
             null);
-    try (var cluster = new TemporaryCluster(directory, _ -> {})) {
+    try (var cluster = new TemporaryCluster(rounds.directory, _ -> {})) {
       ClusterState state = cluster.getCluster().startCluster(BROKER_COUNT, options);
       try (SeglogClient client = SeglogClient.connect(ClientConfig.of(state.bootstrap()))) {
         measureSystem(
@@ -124,7 +108,7 @@ public final class CompactionBenchmark implements Callable<Integer> {
 
   /** Each replica has its own cleaner. The time is that of the leader's. */
   private void runKafka(int round) throws IOException, ExecutionException, InterruptedException {
-    try (var processes = new PeerProcesses("kafka", directory)) {
+    try (var processes = new PeerProcesses("kafka", rounds.directory)) {
       String bootstrap =
           KafkaCluster.startCluster(
               processes,

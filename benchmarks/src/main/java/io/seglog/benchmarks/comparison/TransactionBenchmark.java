@@ -5,8 +5,6 @@ import io.seglog.cli.launcher.Ports;
 import io.seglog.cli.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -30,6 +28,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Counts the transactions that Kafka's Java producers commit on each system, alternately. */
@@ -70,18 +69,7 @@ public final class TransactionBenchmark implements Callable<Integer> {
   @Option(names = "--seconds", paramLabel = "N", description = "Measured time of each count.")
   int measuredSeconds = 10;
 
-  @Option(
-      names = "--systems",
-      split = ",",
-      paramLabel = "NAME",
-      description = "seglog, kafka, or the HOST:PORT of a running cluster.")
-  List<String> systems = List.of("seglog", "kafka");
-
-  @Option(names = "--rounds", paramLabel = "N", description = "Runs of each system.")
-  int roundCount = 3;
-
-  @Option(names = "--dir", paramLabel = "D", description = "Parent of the data directories.")
-  Path directory = PeerProcesses.HOME.resolve("target");
+  @Mixin RoundOptions rounds = new RoundOptions();
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new TransactionBenchmark()).execute(arguments));
@@ -89,16 +77,13 @@ public final class TransactionBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
-    Files.createDirectories(directory);
-    for (int round = 0; round < roundCount; round++) {
-      for (String system : systems) {
-        switch (system) {
-          case "seglog" -> runSeglog();
-          case "kafka" -> runKafka();
-          default -> measureSystem(system, system);
-        }
+    rounds.runRounds((system, _) -> {
+      switch (system) {
+        case "seglog" -> runSeglog();
+        case "kafka" -> runKafka();
+        default -> measureSystem(system, system);
       }
-    }
+    });
     return 0;
   }
 
@@ -113,7 +98,7 @@ public final class TransactionBenchmark implements Callable<Integer> {
             Map.of(),
             List.of(),
             null);
-    try (var cluster = new TemporaryCluster(directory, _ -> {})) {
+    try (var cluster = new TemporaryCluster(rounds.directory, _ -> {})) {
       measureSystem(
           "seglog", cluster.getCluster().startCluster(BROKER_COUNT, options).kafkaBootstrap());
     }
@@ -121,7 +106,7 @@ public final class TransactionBenchmark implements Callable<Integer> {
 
   /** With the default backoff of 20 ms, each of Kafka's transactions would wait that long. */
   private void runKafka() throws IOException, ExecutionException, InterruptedException {
-    try (var processes = new PeerProcesses("kafka", directory)) {
+    try (var processes = new PeerProcesses("kafka", rounds.directory)) {
       measureSystem(
           "kafka",
           KafkaCluster.startCluster(

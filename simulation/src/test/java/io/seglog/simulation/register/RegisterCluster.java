@@ -22,14 +22,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A simulated cluster whose shards an operator can stop and recover one at a time. */
-final class RegisterCluster {
+public final class RegisterCluster {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-  final Simulator simulator;
-  final SimulatedCluster cluster;
-  private final AdminCore admin;
+  public final Simulator simulator;
+  public final SimulatedCluster cluster;
+  public final AdminCore admin;
 
-  RegisterCluster(long seed, int brokerCount, int shardCount, Settings overrides) {
+  public RegisterCluster(long seed, int brokerCount, int shardCount, Settings overrides) {
     simulator = new Simulator(seed);
     Settings settings =
         overrides
@@ -48,18 +48,18 @@ final class RegisterCluster {
     awaitHealth();
   }
 
-  static Broker getInstance(SimulatedBroker broker) {
+  public static Broker getInstance(SimulatedBroker broker) {
     return broker.findInstance().orElseThrow();
   }
 
-  void awaitHealth() {
+  public void awaitHealth() {
     simulator.runUntil(
         () -> cluster.getBrokers().stream().allMatch(SimulatedBroker::isReady), TIMEOUT);
     cluster.getOperator().waitUntilHealthy();
   }
 
   /** Returns a majority of the shard's voters without which every other shard has a quorum. */
-  List<SimulatedBroker> findExclusiveMajority(int shardId) {
+  public List<SimulatedBroker> findExclusiveMajority(int shardId) {
     List<ShardInfo> shards = cluster.getShardMap().listShards();
     List<Integer> voterIds = shards.get(shardId).getVoterIdsList();
     return IntStream.range(0, 200)
@@ -77,7 +77,7 @@ final class RegisterCluster {
         .toList();
   }
 
-  void isolateBrokers(List<SimulatedBroker> brokers) {
+  public void isolateBrokers(List<SimulatedBroker> brokers) {
     Map<Boolean, List<String>> hostsBySide =
         cluster.getMachines().stream()
             .collect(
@@ -88,7 +88,7 @@ final class RegisterCluster {
     simulator.getNetwork().partitionHosts(hostsBySide.get(true), hostsBySide.get(false));
   }
 
-  void recoverShard(int shardId) {
+  public void recoverShard(int shardId) {
     int generation = cluster.getShardMap().listShards().get(shardId).getGeneration();
     long deadlineNanos = simulator.getNanoTime() + TIMEOUT.toNanos();
     Result<RecoverShardResponse> result;
@@ -99,7 +99,7 @@ final class RegisterCluster {
     } while (result.isFailure() || !result.getValue().hasGeneration());
   }
 
-  void runSeconds(int seconds) {
+  public void runSeconds(int seconds) {
     simulator.runFor(Duration.ofSeconds(seconds));
   }
 }
