@@ -50,7 +50,7 @@ final class SegmentLocator {
   @Nullable SegmentInfo findCachedSegment(RangeId rangeId, long offset, long abortEndOffset) {
     CachedSegment cached = cachedSegments.findValue(rangeId);
     return cached != null
-            && cached.sealedEndOffset() >= abortEndOffset
+            && cached.sealedEndOffset() > abortEndOffset
             && offset >= cached.info().getBaseOffset()
             && offset < cached.info().getEndOffset()
             && clock.getNanoTime() - cached.listedAtNanos() < Segments.READ_LEASE_NANOS
