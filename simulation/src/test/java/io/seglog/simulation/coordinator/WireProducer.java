@@ -65,6 +65,7 @@ final class WireProducer {
   private final TransactionCluster cluster;
   private final Protocol protocol;
   private final Map<String, SimulatedKafkaClient> connectionsByTarget = new HashMap<>();
+  private final Map<String, SimulatedBroker> brokersByTarget = new HashMap<>();
   private final Map<String, Integer> sequencesByTopic = new HashMap<>();
 
   WireProducer(TransactionCluster cluster, String id, Protocol protocol) {
@@ -245,7 +246,7 @@ final class WireProducer {
               target,
               _ ->
                   cluster.connect(
-                      selector.get(),
+                      brokersByTarget.compute(target, (_, _) -> selector.get()),
                       protocol == Protocol.KAFKAJS ? "kafkajs" : SimulatedKafkaClient.JAVA));
       if (delaysRequest.getAsBoolean()) {
         delayedRequests.add(new DelayedRequest(connection, request, version));
@@ -259,7 +260,10 @@ final class WireProducer {
           || (protocol == Protocol.KAFKAJS && response.isPresent())) {
         return response;
       }
-      if (error != Errors.COORDINATOR_LOAD_IN_PROGRESS && error != Errors.NOT_ENOUGH_REPLICAS) {
+      // A client keeps its connection to a broker that is still the target.
+      if (response.isEmpty()
+          || (error != Errors.COORDINATOR_LOAD_IN_PROGRESS
+              && !selector.get().equals(brokersByTarget.get(target)))) {
         requireNonNull(connectionsByTarget.remove(target)).close();
       }
       return Optional.empty();
