@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * other brokers, so operations are charged at fixed estimates.
  *
  * <p>Tasks take turns. A task may overdraw the balance to complete the group of one shard, because
- * a request and a Raft entry cost as much as about 10 of their operations.
+ * a request and a Raft entry cost as much as several of their operations.
  */
 public final class BackgroundBudget {
   /** A shard read with its share of a request, on all brokers. */
@@ -23,8 +23,11 @@ public final class BackgroundBudget {
   /** A replica's update with its share of a Raft entry. */
   public static final long UPDATE_COST_NANOS = 250_000;
 
-  /** A seal with its share of a Raft entry, and the notices and openings that follow it. */
-  public static final long COMMAND_COST_NANOS = 600_000;
+  /** A seal on all voters, and the notices and openings that follow it. */
+  public static final long COMMAND_COST_NANOS = 500_000;
+
+  /** The request, the clock sample and the Raft entry that the seals of one shard share. */
+  public static final long GROUP_COST_NANOS = 2_000_000;
 
   private static final double MIN_SHARE = 0.2;
 

@@ -145,7 +145,7 @@ public final class Replication {
 
   /**
    * Starts a planned roll, which is abandoned if the shard or a new leader does not answer. Returns
-   * false if this loop is not writing the range, or is already rolling it.
+   * false if this loop is not writing the range, is already rolling it, or has many recoveries.
    */
   public boolean rollRange(RangeId rangeId, RollTarget target) {
     return leaders.rollRange(rangeId, target);

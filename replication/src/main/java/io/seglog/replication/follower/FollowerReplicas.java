@@ -1,5 +1,6 @@
 package io.seglog.replication.follower;
 
+import io.seglog.replication.peer.PeerRequests.FenceReply;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -199,6 +200,11 @@ public final class FollowerReplicas {
   public boolean isRecoveryScheduled(RangeId rangeId) {
     FollowerReplica replica = replicasByRange.get(rangeId);
     return replica != null && schedule.containsReplica(replica);
+  }
+
+  /** Returns whether this loop is still working through the segments of a failed leader. */
+  public boolean hasRecoveryBacklog() {
+    return schedule.hasBacklog();
   }
 
   /** Returns whether a reader at {@code offset} would find no record in the followed segment. */

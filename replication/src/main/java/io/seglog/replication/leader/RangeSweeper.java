@@ -224,10 +224,13 @@ final class RangeSweeper {
           && roll.range().startPlannedRoll(null)) {
         decommissionPace.recordRollStart(roll.range(), context.getTick());
         remainingRolls--;
-        lastShard = shard;
         if (!handingOver) {
-          budget.chargeWork(BackgroundBudget.READ_COST_NANOS + BackgroundBudget.COMMAND_COST_NANOS);
+          budget.chargeWork(
+              BackgroundBudget.READ_COST_NANOS
+                  + BackgroundBudget.COMMAND_COST_NANOS
+                  + (shard.equals(lastShard) ? 0 : BackgroundBudget.GROUP_COST_NANOS));
         }
+        lastShard = shard;
       }
     }
   }

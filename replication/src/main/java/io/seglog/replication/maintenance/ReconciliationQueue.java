@@ -90,6 +90,10 @@ final class ReconciliationQueue {
       if (!budget.hasBalance() && shardId != lastShardId) {
         break;
       }
+      if (shardId != lastShardId) {
+        // The checks share a request, and the updates that follow share an entry without a sample.
+        budget.chargeWork(BackgroundBudget.GROUP_COST_NANOS / 2);
+      }
       lastShardId = shardId;
       lastStartedId = segmentId;
       requireNonNull(dueTasks.remove(segmentId)).startStep();
