@@ -41,6 +41,11 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Sealed segments have fewer than three copies."}
+      - alert: SeglogTwoCopies
+        expr: seglog_replication_two_copy_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} bytes of active segments led by {{ $labels.instance }} have two copies."}
       - alert: SeglogDiskFilling
         expr: seglog_disk_free_bytes / seglog_disk_size_bytes < 0.15
         for: 10m

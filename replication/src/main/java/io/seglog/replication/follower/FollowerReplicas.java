@@ -1,6 +1,5 @@
 package io.seglog.replication.follower;
 
-import io.seglog.replication.peer.PeerRequests.FenceReply;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;

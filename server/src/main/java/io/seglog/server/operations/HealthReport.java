@@ -211,6 +211,7 @@ final class HealthReport {
         .forEach(this::addLostSegmentProblem);
     addRangeLimitProblem();
     addSegmentProblems(health.getCounts());
+    addTwoCopyProblem();
     addColocationProblem();
     addBrokerProblem(
         member ->
@@ -350,6 +351,21 @@ final class HealthReport {
             : describeAwaitedBrokers(awaitedVoterIds))
         + "; if half or more of a shard's voters cannot return, run: "
         + command;
+  }
+
+  private void addTwoCopyProblem() {
+    Predicate<Member> isAffected =
+        member -> !member.isDead() && member.load().getTwoCopyBytes() > 0;
+    long sizeBytes =
+        membership.listMembers().stream()
+            .filter(isAffected)
+            .mapToLong(member -> member.load().getTwoCopyBytes())
+            .sum();
+    addBrokerProblem(
+        isAffected,
+        "about %d bytes of active segments have two copies, on leaders: ".formatted(sizeBytes),
+        "bring their followers back, which then catch up; after 30 s the segments roll to other"
+            + " brokers, if there are enough");
   }
 
   private void addColocationProblem() {

@@ -78,6 +78,7 @@ final class LoadReporter {
             load.setWriteBytesPerSecond(leaderBytesPerSecond + followerBytesPerSecond)
                 .setLeaderBytesPerSecond(leaderBytesPerSecond)
                 .setWriteDelayMicros(Math.clamp(delayMicros, 0, Integer.MAX_VALUE))
+                .setTwoCopyBytes(statuses.stream().mapToLong(LoopStatus::twoCopyBytes).sum())
                 .setActiveReplicaCount(LoopStatus.sumActiveReplicas(statuses))
                 .setFreeDiskBytes(
                     statuses.stream().mapToLong(LoopStatus::freeBytes).min().orElseThrow())

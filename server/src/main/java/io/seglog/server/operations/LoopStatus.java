@@ -17,7 +17,8 @@ record LoopStatus(
     int activeReplicaCount,
     int pendingReplicaCount,
     long leaderBytes,
-    long followerBytes) {
+    long followerBytes,
+    long twoCopyBytes) {
 
   static void collectStatuses(Broker broker, Consumer<List<LoopStatus>> callback) {
     broker.queryDataLoops((loop, done) -> done.accept(captureStatus(loop)), callback);
@@ -42,6 +43,7 @@ record LoopStatus(
         replication.getActiveReplicaCount(),
         loop.maintenance().getPendingReplicaCount(),
         replication.getLeaderBytes(),
-        replication.getFollowerBytes());
+        replication.getFollowerBytes(),
+        replication.getTwoCopyBytes());
   }
 }

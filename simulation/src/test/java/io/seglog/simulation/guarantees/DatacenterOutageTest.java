@@ -68,6 +68,31 @@ class DatacenterOutageTest {
         .isLessThan(Duration.ofSeconds(10));
   }
 
+  @Test
+  void reportsBytesWithTwoCopiesUntilTheFollowerHasCaughtUp() {
+    fixture.appendRecords(1);
+    List<SimulatedBroker> replicas = fixture.listActiveReplicas();
+    ClusterFixture.setPaused(List.of(replicas.getLast()), true);
+    fixture.runSeconds(3);
+    fixture.appendRecords(4);
+    fixture.runSeconds(3);
+
+    long sizeBytes = ClusterFixture.getMetric(replicas.getFirst(), "replication_two_copy_bytes");
+    assertThat(sizeBytes)
+        .isBetween(4L * ClusterFixture.RECORD_BYTES, 5L * ClusterFixture.RECORD_BYTES);
+    assertThat(fixture.getHealth().getProblemsList())
+        .extracting(Problem::getDescription)
+        .contains(
+            "about %d bytes of active segments have two copies, on leaders: %d"
+                .formatted(sizeBytes, replicas.getFirst().getId()));
+
+    ClusterFixture.setPaused(List.of(replicas.getLast()), false);
+    fixture.awaitHealth();
+    assertThat(ClusterFixture.getMetric(replicas.getFirst(), "replication_two_copy_bytes"))
+        .isZero();
+    assertThat(fixture.listSegments()).hasSize(1);
+  }
+
   /** A second outage is safe only once the restarted voters of the first one count again. */
   @ParameterizedTest
   @ValueSource(ints = {0, 300, 1100})

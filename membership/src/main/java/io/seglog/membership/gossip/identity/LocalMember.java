@@ -172,6 +172,8 @@ public final class LocalMember {
     MemberRecord.Builder record = getEntry().toRecordBuilder().setLoad(load);
     if (!Member.hasSameDiskState(load, announcedLoad)) {
       announceRecord(record, /* urgent= */ true);
+    } else if ((load.getTwoCopyBytes() == 0) != (announcedLoad.getTwoCopyBytes() == 0)) {
+      announceRecord(record, /* urgent= */ false);
     } else {
       table.putRecord(record.build());
     }
@@ -199,6 +201,7 @@ public final class LocalMember {
     long lowerRate = Math.min(previous.getWriteBytesPerSecond(), current.getWriteBytesPerSecond());
     long higherRate = Math.max(previous.getWriteBytesPerSecond(), current.getWriteBytesPerSecond());
     return higherRate > 2 * lowerRate + MIN_ANNOUNCED_RATE_CHANGE_BYTES_PER_SECOND
+        || current.getTwoCopyBytes() > 2 * previous.getTwoCopyBytes()
         || Math.abs(current.getFreeDiskBytes() - previous.getFreeDiskBytes())
             > current.getTotalDiskBytes() / 10;
   }
