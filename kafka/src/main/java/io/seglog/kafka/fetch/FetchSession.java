@@ -250,7 +250,7 @@ final class FetchSession {
           datacenter.equals(context.getMembership().getLocalMember().info().getDatacenter());
     }
     Isolation requestedIsolation =
-        Isolation.fromFlag(request.isolationLevel() == IsolationLevel.READ_COMMITTED.id());
+        Isolation.fromFlag(request.isolationLevel() != IsolationLevel.READ_UNCOMMITTED.id());
     if (isolation != requestedIsolation) {
       isolation = requestedIsolation;
       partitionsByKey.values().forEach(SessionPartition::resetCursor);

@@ -63,7 +63,8 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
                 topic,
                 call.getConnection(),
                 Isolation.fromFlag(
-                    call.getRequest().isolationLevel() == IsolationLevel.READ_COMMITTED),
+                    call.getRequest().data().isolationLevel()
+                        != IsolationLevel.READ_UNCOMMITTED.id()),
                 done),
         topics ->
             StartRecorder.getRecorder(call.getConnection())

@@ -143,7 +143,7 @@ final class RangeParticipant {
   }
 
   void runPeriodicWork() {
-    openByProducer.values().forEach(OpenTransaction::readOutcomeIfDue);
+    List.copyOf(openByProducer.values()).forEach(OpenTransaction::readOutcomeIfDue);
     for (WaitQueue queue : List.copyOf(waitingByProducer.values())) {
       if (queue.isExpired()) {
         queue.failAll(

@@ -131,7 +131,10 @@ final class WireProducer {
             producerId,
             epoch,
             sequence,
-            new SimpleRecord(1, value.getBytes(StandardCharsets.UTF_8)));
+            new SimpleRecord(
+                1,
+                value.split("=", 2)[0].getBytes(StandardCharsets.UTF_8),
+                value.getBytes(StandardCharsets.UTF_8)));
     var request =
         new ProduceRequestData().setTransactionalId(id).setAcks((short) -1).setTimeoutMs(30_000);
     request

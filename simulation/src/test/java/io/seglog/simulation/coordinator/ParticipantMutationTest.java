@@ -1,0 +1,109 @@
+package io.seglog.simulation.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seglog.simulation.mutation.MutantClassLoader;
+import io.seglog.simulation.mutation.SourcePatch;
+import java.io.IOException;
+import java.lang.reflect.Method;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.platform.commons.support.ReflectionSupport;
+
+/**
+ * Removes each rule of a range's transactions, and requires the rule's test to fail. A mutant takes
+ * seconds to warm up, so without {@code -Dsimulation.mutations=true} this only applies the patches.
+ */
+final class ParticipantMutationTest {
+  private static final Path REPOSITORY_ROOT = Path.of(System.getProperty("seglog.home"));
+  private static final String RULES = RangeTransactionTest.class.getName() + "#";
+
+  static Stream<Arguments> listMutations() {
+    return Stream.of(
+        createMutation(
+            RULES + "nextTransactionWaitsForMarkerWhoseNoticeIsLost",
+            "leader/RangeParticipant",
+            "if (!followsWaitingBatch && !awaitsMarker(batch, options))",
+            "if (true)"),
+        createMutation(
+            RULES + "nextTransactionWaitsForMarkerWhoseNoticeIsLost",
+            "leader/RangeParticipant",
+            "open.scheduleRead();",
+            "open.applyOutcome(TransactionOutcome.TRANSACTION_COMMITTED);"),
+        createMutation(
+            RULES + "refusesLateBatchOfCommittedTransaction",
+            "leader/TransactionValidator",
+            "number > latest.getNumber()",
+            "number >= latest.getNumber()"),
+        createMutation(
+            RULES + "refusesLateBeginDuringNextTransaction",
+            "leader/TransactionValidator",
+            "(number == latest.getNumber() && isOpenInEpoch)",
+            "latest.isOpen()"),
+        createMutation(
+            RULES + "ignoresLateOutcomeOfEarlierTransaction",
+            "leader/RangeParticipant",
+            "&& open.getTransaction().getNumber() == key.getNumber()",
+            ""),
+        createMutation(
+            RULES + "keepsTransactionOpenAcrossSealUntilItsOutcome",
+            "leader/OpenTransaction",
+            "readOutcome(() -> {});",
+            "applyOutcome(TransactionOutcome.TRANSACTION_ABORTED);"),
+        createMutation(
+            RULES + "keepsTransactionOpenAcrossSealUntilItsOutcome",
+            "producer/TransactionTable",
+            ".addAllOpenEntries(openEntries)",
+            ""),
+        createMutation(
+            "io.seglog.replication.producer.TransactionTableTest#snapshotOmitsBatchesAndMarkersAboveItsOffset",
+            "producer/TransactionTable",
+            "transaction.markerOffset >= limitOffset",
+            "transaction.isOpen()"),
+        createMutation(
+            RULES + "answersBeginAfterItsCommitAndStoresItOnce",
+            "leader/ParticipantService",
+            "var listener =",
+            "call.sendResult(Result.DONE); var listener ="),
+        createMutation(
+            RULES + "refusesLateBeginAndBatchOfEndedTransactionAfterSeal",
+            "producer/TransactionTable",
+            "else if (!isExpired(transaction, nowSeconds))",
+            "else if (false)"),
+        createMutation(
+            RULES + "refusesSequenceOfEarlierTransaction",
+            "leader/TransactionValidator",
+            "< open.getFirstOffset()",
+            "< 0"),
+        createMutation(
+            RULES + "findsUnlistedAbortsForReadersAndCompaction",
+            "compaction/SegmentScan",
+            "!aborts.isAborted(batch) &&",
+            ""));
+  }
+
+  @ParameterizedTest(name = "[{index}] {0}")
+  @MethodSource("listMutations")
+  void testDetectsMutation(String testName, SourcePatch patch)
+      throws IOException, ClassNotFoundException {
+    try (var classLoader = new MutantClassLoader(REPOSITORY_ROOT, patch)) {
+      String[] names = testName.split("#", 2);
+      Class<?> testClass = classLoader.loadClass(names[0]);
+      Method method = ReflectionSupport.findMethod(testClass, names[1]).orElseThrow();
+      if (Boolean.getBoolean("simulation.mutations")) {
+        Object test = ReflectionSupport.newInstance(testClass);
+        assertThatThrownBy(() -> ReflectionSupport.invokeMethod(method, test))
+            .isInstanceOf(AssertionError.class)
+            .hasMessageMatching("(?is).*expect.*");
+      }
+    }
+  }
+
+  private static Arguments createMutation(
+      String testName, String classPath, String original, String replacement) {
+    return Arguments.of(testName, new SourcePatch("replication", classPath, original, replacement));
+  }
+}

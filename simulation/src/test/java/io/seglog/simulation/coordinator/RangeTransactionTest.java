@@ -1,0 +1,270 @@
+package io.seglog.simulation.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.AbortedIntervals;
+import io.seglog.protocol.Isolation;
+import io.seglog.protocol.ParticipantMethods;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AbortInterval;
+import io.seglog.protocol.message.ApplyOutcomesRequest;
+import io.seglog.protocol.message.BeginTransactionRequest;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ListProducersRequest;
+import io.seglog.protocol.message.ParticipantOutcome;
+import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.TransactionParticipant;
+import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.simulation.coordinator.WireProducer.Protocol;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+
+/** The rules by which a range admits, ends and serves transactions. */
+final class RangeTransactionTest {
+  private static final long SEED = Long.getLong("simulation.seed", 1);
+  private static final String TOPIC = "events";
+
+  private final TransactionCluster cluster =
+      new TransactionCluster(
+          SEED, 5, Settings.DEFAULTS.withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
+  private final RangeProbe probe = new RangeProbe(cluster, TOPIC, Map.of());
+
+  @Test
+  void nextTransactionWaitsForMarkerWhoseNoticeIsLost() {
+    WireProducer first = sendValue(Protocol.VERSION_2, "aborted");
+    long number = first.getFirstTransaction().getNumber();
+    cluster.changeRecord(
+        first.id,
+        record ->
+            record
+                .setCurrentNumber(number + 1)
+                .addAborts(AbortInterval.newBuilder().setFirstNumber(number).setCount(1)));
+    first.epoch++;
+    assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED))
+        .as("end without a marker")
+        .isEqualTo(1);
+
+    commitValue(first.copyIdentity(first.id, Protocol.VERSION_2), "committed");
+
+    probe.verifyCommittedValues(List.of("committed"));
+    assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(4);
+  }
+
+  @Test
+  void refusesLateBatchOfCommittedTransaction() {
+    WireProducer producer = sendValue(Protocol.VERSION_2, "committed");
+    assertThat(producer.copyIdentity(producer.id, Protocol.VERSION_2).endTransaction(true))
+        .isEqualTo(Errors.NONE);
+    probe.verifyCommittedValues(List.of("committed"));
+
+    assertThat(producer.sendValue(TOPIC, "late")).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
+  }
+
+  @Test
+  void ignoresLateOutcomeOfEarlierTransaction() {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
+    TransactionParticipant earlier = createParticipant(producer);
+    commitValue(producer, "committed");
+    assertThat(producer.sendValue(TOPIC, "open")).isEqualTo(Errors.NONE);
+
+    applyOutcome(earlier, TransactionOutcome.TRANSACTION_COMMITTED);
+
+    probe.verifyCommittedValues(List.of("committed"));
+  }
+
+  @Test
+  void keepsTransactionOpenAcrossSealUntilItsOutcome() {
+    WireProducer producer = sendValue(Protocol.VERSION_2, "slow");
+    probe.sealSegment(/* moves= */ true);
+    cluster.shards.runSeconds(20);
+    probe.verifyCommittedValues(List.of());
+
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+
+    probe.verifyCommittedValues(List.of("slow"));
+  }
+
+  @Test
+  void answersBeginAfterItsCommitAndStoresItOnce() {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
+
+    assertThat(beginTransaction(producer).isSuccess()).isTrue();
+
+    assertThat(sumLeaderBytes()).isPositive();
+    assertThat(beginTransaction(producer).isSuccess()).isTrue();
+    assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(1);
+  }
+
+  @Test
+  void refusesLateBeginAndBatchOfEndedTransactionAfterSeal() {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
+    commitValue(producer, "committed");
+    probe.verifyCommittedValues(List.of("committed"));
+    probe.sealSegment(/* moves= */ true);
+
+    assertThat(beginTransaction(producer).hasErrorCode(ErrorCode.STALE_EPOCH)).isTrue();
+    assertThat(producer.produceValue(TOPIC, "late")).isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  void refusesLateBeginDuringNextTransaction() {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
+    commitValue(producer, "committed");
+    assertThat(producer.sendValue(TOPIC, "open")).isEqualTo(Errors.NONE);
+
+    assertThat(beginTransaction(producer).hasErrorCode(ErrorCode.STALE_EPOCH)).isTrue();
+  }
+
+  @Test
+  void refusesSequenceOfEarlierTransaction() {
+    WireProducer producer = sendValue(Protocol.KAFKAJS, "aborted");
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+
+    assertThat(producer.copyIdentity(producer.id, Protocol.KAFKAJS).sendValue(TOPIC, "other"))
+        .isEqualTo(Errors.INVALID_TXN_STATE);
+  }
+
+  @Test
+  void abortsTimedOutTransactionOfRangeThatNoBrokerHasLoaded() {
+    var idle = new RangeProbe(cluster, "idle", Map.of("segment.ms", "1000"));
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
+    assertThat(producer.sendValue(idle.topic, "abandoned")).isEqualTo(Errors.NONE);
+    cluster.shards.runSeconds(10);
+    assertThat(idle.describeRange().segments()).allMatch(SegmentInfo::hasEndOffset);
+
+    cluster.restartBrokers();
+    cluster.shards.runSeconds(90);
+
+    // The description asks only the shard, so it loads no range.
+    assertThat(idle.describeRange().segments().getLast().getEndOffset()).isEqualTo(2);
+    assertThat(idle.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2);
+    idle.verifyCommittedValues(List.of());
+  }
+
+  @Test
+  void holdsTransactionWithUnknownOutcomeUntilOperatorEndsIt() {
+    WireProducer producer = sendValue(Protocol.VERSION_2, "unknown");
+    cluster.changeRecord(producer.id, _ -> null);
+    cluster.shards.runSeconds(16 * 60);
+
+    Metrics metrics = probe.getLoop(probe.getLeader()).context().environment().metrics();
+    assertThat(metrics.getValue("replication_unknown_transactions")).isEqualTo(1);
+    assertThat(metrics.getValue("replication_old_transactions")).isEqualTo(1);
+    assertThat(
+            probe
+                .callLeader(
+                    ParticipantMethods.LIST_PRODUCERS, ListProducersRequest.getDefaultInstance())
+                .getValue()
+                .getProducersList())
+        .extracting(RangeProducer::getProducerId)
+        .containsExactly(producer.producerId);
+    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isZero();
+
+    applyOutcome(createParticipant(producer), TransactionOutcome.TRANSACTION_ABORTED);
+    cluster.shards.runSeconds(1);
+
+    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2);
+    assertThat(metrics.getValue("replication_open_transactions")).isZero();
+    probe.verifyCommittedValues(List.of());
+  }
+
+  @Test
+  void findsUnlistedAbortsForReadersAndCompaction() {
+    WireProducer spanning = WireProducer.startProducer(cluster, "spanning", Protocol.VERSION_1);
+    assertThat(spanning.sendValue(TOPIC, "first")).isEqualTo(Errors.NONE);
+    probe.sealSegment(/* moves= */ false);
+    List<String> expected = writeAlternatingOutcomes(2 * AbortedIntervals.MAX_LISTED_COUNT);
+    assertThat(spanning.sendValue(TOPIC, "second")).isEqualTo(Errors.NONE);
+    assertThat(spanning.endTransaction(false)).isEqualTo(Errors.NONE);
+    probe.verifyCommittedValues(expected);
+    probe.sealSegment(/* moves= */ true);
+
+    probe.verifyCommittedValues(expected);
+    assertThat(cluster.shards.cluster.sumCounters().get("read_abort_scan_bytes")).isPositive();
+
+    Map<String, String> config = Map.of("cleanup.policy", "compact");
+    probe.<TopicInfo>callAdmin((admin, done) -> admin.alterTopic(TOPIC, 0, config, Set.of(), done));
+    cluster.shards.runSeconds(45);
+
+    probe.verifyCommittedValues(expected);
+    assertThat(probe.consumeValues(Isolation.READ_UNCOMMITTED, expected.size()))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void recreatedTopicKnowsNothingOfEarlierTransaction() {
+    WireProducer producer = sendValue(Protocol.VERSION_2, "deleted");
+    probe.<Empty>callAdmin((admin, done) -> admin.deleteTopic(TOPIC, done));
+    var recreated = new RangeProbe(cluster, TOPIC, Map.of());
+
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    commitValue(producer, "new");
+
+    recreated.verifyCommittedValues(List.of("new"));
+    assertThat(recreated.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(2);
+  }
+
+  private List<String> writeAlternatingOutcomes(int abortCount) {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
+    var committed = new ArrayList<String>();
+    for (int index = 0; index < abortCount; index++) {
+      assertThat(producer.sendValue(TOPIC, index + "=aborted")).isEqualTo(Errors.NONE);
+      assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+      committed.add(index + "=committed");
+      commitValue(producer, committed.getLast());
+    }
+    return committed;
+  }
+
+  private WireProducer sendValue(Protocol protocol, String value) {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", protocol);
+    assertThat(producer.sendValue(TOPIC, value)).isEqualTo(Errors.NONE);
+    return producer;
+  }
+
+  private static void commitValue(WireProducer producer, String value) {
+    assertThat(producer.sendValue(TOPIC, value)).isEqualTo(Errors.NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+  }
+
+  private TransactionParticipant createParticipant(WireProducer producer) {
+    return TransactionParticipant.newBuilder()
+        .setRange(probe.rangeId.toKey())
+        .setTransaction(producer.getFirstTransaction())
+        .build();
+  }
+
+  private Result<Empty> beginTransaction(WireProducer producer) {
+    return probe.callLeader(
+        ParticipantMethods.BEGIN_TRANSACTION,
+        BeginTransactionRequest.newBuilder()
+            .setParticipant(createParticipant(producer))
+            .setProducerEpoch(producer.epoch)
+            .build());
+  }
+
+  private void applyOutcome(TransactionParticipant participant, TransactionOutcome outcome) {
+    var request =
+        ApplyOutcomesRequest.newBuilder()
+            .addOutcomes(
+                ParticipantOutcome.newBuilder().setParticipant(participant).setOutcome(outcome));
+    assertThat(probe.callLeader(ParticipantMethods.APPLY_OUTCOMES, request.build()).isSuccess())
+        .isTrue();
+  }
+
+  private long sumLeaderBytes() {
+    return cluster.shards.cluster.getBrokers().stream()
+        .mapToLong(broker -> probe.getLoop(broker).replication().getLeaderBytes())
+        .sum();
+  }
+}

@@ -1,0 +1,174 @@
+package io.seglog.simulation.recovery;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.common.TopicRange;
+import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.consumer.ConsumerCore;
+import io.seglog.client.consumer.RecordHandler;
+import io.seglog.client.consumer.StartPosition;
+import io.seglog.protocol.BatchView;
+import io.seglog.protocol.ParticipantMethods;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.ApplyOutcomesRequest;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.record.BatchBuilder;
+import io.seglog.protocol.record.RecordCursor;
+import io.seglog.replication.AppendListener;
+import io.seglog.replication.AppendOptions;
+import io.seglog.replication.LeaderRange;
+import io.seglog.replication.TransactionMode;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.server.Broker;
+import io.seglog.server.DataLoop;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A recovered shard rebuilds the transactions of the seals that it has lost. */
+final class TransactionRebuildTest {
+  private static final String TOPIC = "events";
+
+  private final RecoveryFixture fixture =
+      new RecoveryFixture(Long.getLong("simulation.seed", 1), 7);
+
+  /** Each batch gets a segment of its own. */
+  private final RangeId rangeId =
+      TopicId.fromKey(fixture.createTopic(TOPIC, 1, Map.of("segment.bytes", "1")).getTopicId())
+          .getRangeId(0);
+
+  @Test
+  void rebuildsAbortsAndOpenTransactionsByScan() {
+    // No register has issued these producer ids, so only this test ends their transactions.
+    appendValue(1, 0, "aborted before the loss");
+    applyOutcome(1, TransactionOutcome.TRANSACTION_ABORTED);
+    appendValue(2, 0, "aborted across the loss");
+    appendValue(3, 0, "committed");
+    List<SimulatedBroker> majority = fixture.listMajority();
+    fixture.isolateMinority();
+    appendValue(2, 1, "aborted across the loss");
+    applyOutcome(2, TransactionOutcome.TRANSACTION_ABORTED);
+    applyOutcome(3, TransactionOutcome.TRANSACTION_COMMITTED);
+    appendValue(4, 0, "aborted in the lost log");
+    applyOutcome(4, TransactionOutcome.TRANSACTION_ABORTED);
+    appendValue(5, 0, "open");
+    appendValue(6, 0, "after the open one");
+    applyOutcome(6, TransactionOutcome.TRANSACTION_COMMITTED);
+
+    fixture.destroyRaftFiles(majority);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(15);
+    assertThat(fixture.recoverShard().getReport().getAddedSegmentCount()).isPositive();
+
+    var values = new ArrayList<String>();
+    var handler =
+        new RecordHandler() {
+          @Override
+          public void onRecord(TopicRange range, RecordCursor record) {
+            values.add(new String(requireNonNull(record.copyValue()), StandardCharsets.UTF_8));
+          }
+
+          @Override
+          public void onFailure(TopicRange range, Failure failure) {
+            values.add(failure.toString());
+          }
+        };
+    try (var consumer = new ConsumerCore(fixture.client, ConsumerConfig.DEFAULT, handler)) {
+      consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
+      fixture.runSeconds(30);
+      assertThat(values).containsExactly("committed");
+
+      applyOutcome(5, TransactionOutcome.TRANSACTION_COMMITTED);
+      fixture.runSeconds(5);
+      assertThat(values).containsExactly("committed", "open", "after the open one");
+    }
+  }
+
+  private void appendValue(long producerId, int sequence, String value) {
+    var builder = new BatchBuilder(0);
+    builder.appendRecord(1, null, value.getBytes(StandardCharsets.UTF_8), List.of());
+    var batch = new BatchView();
+    batch.wrapBuffer(builder.buildBatch(producerId, (short) 0, sequence), 0);
+    batch.addAttributes(BatchView.TRANSACTIONAL_FLAG);
+    AppendOptions options =
+        AppendOptions.ofWriter(0, false).withTransactionMode(TransactionMode.VERSION_2);
+    callLeader((broker, loop, done) ->
+        loop.replication()
+            .getRangeLeaders()
+            .appendBatch(
+                rangeId,
+                batch,
+                options,
+                new AppendListener() {
+                  @Override
+                  public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
+                    done.accept(Result.DONE);
+                  }
+
+                  @Override
+                  public void onAppendFailed(int tag, Failure failure) {
+                    done.accept(Result.ofFailure(failure));
+                  }
+                },
+                0));
+  }
+
+  private void applyOutcome(long producerId, TransactionOutcome outcome) {
+    var request = ApplyOutcomesRequest.newBuilder();
+    request
+        .addOutcomesBuilder()
+        .setOutcome(outcome)
+        .getParticipantBuilder()
+        .setRange(rangeId.toKey())
+        .getTransactionBuilder()
+        .setProducerId(producerId)
+        .setNumber(TransactionNumbers.computeNumber(producerId, 0));
+    callLeader((broker, loop, done) ->
+        loop.replication()
+            .getRangeLeaders()
+            .loadRange(
+                rangeId,
+                Result.forwardFailure(
+                    done,
+                    _ ->
+                        loop.context()
+                            .rpc()
+                            .call(
+                                Endpoint.ofRange(broker.context().info(), rangeId),
+                                ParticipantMethods.APPLY_OUTCOMES,
+                                request.build(),
+                                Duration.ofSeconds(5).toNanos(),
+                                done))));
+    fixture.runSeconds(1);
+  }
+
+  private interface LoopCall {
+    void startCall(Broker broker, DataLoop loop, Consumer<Result<Empty>> callback);
+  }
+
+  /** Tries the brokers in turn until {@code call} succeeds. */
+  private void callLeader(LoopCall call) {
+    List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
+    Result<Empty> result;
+    int attempt = 0;
+    do {
+      assertThat(attempt).isLessThan(10 * brokers.size());
+      Broker broker = brokers.get(attempt++ % brokers.size()).findInstance().orElseThrow();
+      DataLoop loop = broker.dataLoops().get(rangeId.getLoopIndex(broker.dataLoops().size()));
+      result =
+          fixture.simulator.awaitResult(
+              done -> loop.getEventLoop().execute(() -> call.startCall(broker, loop, done)));
+    } while (result.isFailure());
+  }
+}
