@@ -20,6 +20,12 @@ import java.util.function.Predicate;
 final class AffinityGroup {
   private static final int MAX_LISTED_LEADER_COUNT = 32;
 
+  /** A group is scattered if it has more than this many leaders beyond twice its need. */
+  private static final int MAX_EXTRA_LEADER_COUNT = 1;
+
+  /** The same limit for {@link #computeEffectiveLeaderCount}, which a small fragment hardly raises. */
+  private static final double MAX_EXTRA_EFFECTIVE_LEADER_COUNT = 0.75;
+
   /** Receivers count as equal if the parts of the group that they can take round alike. */
   private static final int CAPACITY_LEVEL_COUNT = 4;
 
@@ -72,7 +78,9 @@ final class AffinityGroup {
   }
 
   boolean isScattered() {
-    return getLeaderCount() > 2 * computeNeededLeaderCount();
+    int allowedCount = 2 * computeNeededLeaderCount();
+    return getLeaderCount() > allowedCount + MAX_EXTRA_LEADER_COUNT
+        || computeEffectiveLeaderCount() > allowedCount + MAX_EXTRA_EFFECTIVE_LEADER_COUNT;
   }
 
   AffinityGroupStatus createStatus(boolean scattered) {
@@ -195,6 +203,14 @@ final class AffinityGroup {
 
   private int computeNeededLeaderCount() {
     return Math.max(1, (int) Math.ceil(sumShares(leadersById.values()) / Shares.MAX_MERGING_LOAD));
+  }
+
+  /** Returns the number of equal fragments that would be as concentrated as the actual ones. */
+  private double computeEffectiveLeaderCount() {
+    double totalShare = sumShares(leadersById.values());
+    double squareSum =
+        leadersById.values().stream().mapToDouble(leader -> leader.getShare() * leader.getShare()).sum();
+    return squareSum == 0 ? 0 : totalShare * totalShare / squareSum;
   }
 
   private List<Leader> listByShare() {
