@@ -26,3 +26,14 @@ sent twice. That is 2.2% of the records, so it sets the p99. With three brokers 
 
 A broker sees only its own connection, so it multiplies that connection's partitions by the broker count, and allows 10,000. That limit lies between the two measured sizes, 1,200 and 15,600,
 and was not tuned. The product overestimates a gathered producer in a large cluster, which therefore keeps the backoff. Its topics start gathered there, so it sees few moves.
+
+## Result
+
+`teams` without readers on six brokers of an idle 32-core AMD host, one phase of 5 s each. The new build also has [the new pacing](load-pacing.md), which raises the p50.
+
+| Records/s | 0.3: p50; p99, ms | New |
+|---|---|---|
+| 6,000 | 5.5; 113.7 | 8.4; 22.9 |
+| 60,000 | 14.3; 129.5 | 18.8; 49.2 |
+
+At 60,000 the clients used 19 of their 20 cores. With readers they used 15 at 6,000 records/s, and the p99 was 39 to 44 ms. The target of 25 ms is shown only for the first row.

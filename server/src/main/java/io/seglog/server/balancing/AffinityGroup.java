@@ -23,7 +23,9 @@ final class AffinityGroup {
   /** A group is scattered if it has more than this many leaders beyond twice its need. */
   private static final int MAX_EXTRA_LEADER_COUNT = 1;
 
-  /** The same limit for {@link #computeEffectiveLeaderCount}, which a small fragment hardly raises. */
+  /**
+   * The same limit for {@link #computeEffectiveLeaderCount}, which a small fragment hardly raises.
+   */
   private static final double MAX_EXTRA_EFFECTIVE_LEADER_COUNT = 0.75;
 
   /** Receivers count as equal if the parts of the group that they can take round alike. */
@@ -209,7 +211,9 @@ final class AffinityGroup {
   private double computeEffectiveLeaderCount() {
     double totalShare = sumShares(leadersById.values());
     double squareSum =
-        leadersById.values().stream().mapToDouble(leader -> leader.getShare() * leader.getShare()).sum();
+        leadersById.values().stream()
+            .mapToDouble(leader -> leader.getShare() * leader.getShare())
+            .sum();
     return squareSum == 0 ? 0 : totalShare * totalShare / squareSum;
   }
 
