@@ -1,0 +1,78 @@
+# The cost of a lost leader, and a budget for background work
+
+## Problem
+
+A data center outage of 15 s sealed every active segment two or three times, mostly after the return, on brokers without spare CPU. The [resumable link](replication-link.md)
+removed the seals for lost followers. Four causes remained: returned followers fenced healthy segments, returned leaders proposed seals that had lost already, every refuted
+suspicion checked every active replica, and background work was limited by a window instead of by CPU time.
+
+## Method
+
+`LoadedCluster` simulates 9 brokers with 16 shards, 1,800 ranges, one record per range and second, and a tail consumer on each. Each broker gets the CPU time that makes it 70% busy,
+0.19 cores. The counts are per range, from the cut until 45 s after the return. Rows are single runs with one seed, and each includes those above it.
+
+| Version | Shard commands | Shard reads | Recoveries after the return | Stall with a kept leader, at the cut; the return | Stall with a lost leader |
+|---|---|---|---|---|---|
+| Before the link | 4.79 | 9.63 | 0 | 227; 694 ms | 752 ms |
+| Budget, seals that read first, no audit of live replicas, jitter (`aa0ea879`) | 4.17 | 6.23 | 0 | 175; 275 ms | 752 ms |
+| The resumable link | 2.28 | 3.26 | 0.45 | 179; 640 ms | 778 ms |
+| Fences by agreement, link fence, existing pair (`758c6a58`) | 1.20 | 1.78 | 0 | 256; 186 ms | 746 ms |
+
+The changes of one row were measured together. Two later ones were measured alone:
+
+- The 256 ms were no recovery. All shards replaced a silent voter in the same tick, and the learners applied their logs at once. Starting between 2 and 4 s, by shard id, gave **81 ms**.
+  It widens the window in which a second failure ends a quorum by up to 2 s.
+- The 186 ms were load balancing, which refilled the returned brokers while their links caught up. They now get no ranges for 30 s. **That postpones 0.17 seals per range; it does not save them.**
+
+In the end a lost leader's range has one seal and any other none. An outage of 105 s rolled every range once after 30 s (stall 41 ms), and once more after the return (90 ms).
+One more silent broker, 5 s into the outage, stalled appends for 1.78 s.
+
+## Decisions
+
+**A follower needs a second opinion.** The 4 s timeout after which it recovered alone is gone. It covered a leader whose control loop answers while its data loop hangs, and one that answers but has
+dropped the link. Now a follower that others have answered for 4 s sends its segment list to the other follower and the leader, and recovers those that either has abandoned. A flag per leader was rejected by
+reasoning: another loop of the same leader may still be sending. A sole follower has nobody to ask, so it reads the shard first. Its leader cannot commit without it anyway.
+
+**The link is fenced one second after the failure, not at once.** At once, a pause of 600 ms would end every quiet segment. The gain is not CPU time, since fences were batched already: with the other
+follower's ends in hand, the waiting recoveries survive its failure. That is what allows a deadline of 20 s.
+
+**The other follower waits while seals arrive.** It used to start after a fixed second, so a backlog doubled itself.
+
+**No digest for active replicas.** The plan was one digest per link. But a resume already lists the follower's replicas and replays each missed seal, so an audit after a suspicion simply omits
+those on live links. The hourly audit still checks them.
+
+**The budget charges estimates.** Most of an operation's cost arises on other brokers, so a loop cannot measure it. The balance grows with the share of a core that the loop gets when it asks for one.
+The first estimate, 0.6 ms per seal, was a third of the truth with 128 shards, where an entry holds five seals. A group now costs 2 ms and each seal 0.5 ms.
+
+**A successor needs a write within 30 s.** A range that is written later pays a second command.
+
+## Real processes
+
+`bin/scenario datacenter-loss:15s --brokers 21 --shards 128 --broker-cores 5 --rate 4000`, with 1,300 ranges per broker and Zipf traffic. Other work held the 32-core host at a load average of 40 to 200,
+and took up to a core of the five, so **the counts are results and the stalls are indications.** No run failed an append or a check.
+
+| Version | Seals per range | Seals with a kept leader | Shard reads | Stall | Stall after the return | Stall with a live leader |
+|---|---|---|---|---|---|---|
+| 0.3 | 1.89; 2.14 | 31,273; 35,985 | 23,058; 23,850 | 3.5; 2.8 s | 3.3; 1.9 s | 3.5; 2.6 s |
+| `fc96b549`, before the cost per group | 0.43; 0.41 | 0; 11 | 6,083; 5,872 | 5.9; 3.4 s | 2.3; 1.9 s | 3.1; 3.1 s |
+| `45a38d99` | 0.39 | 11 | 5,120 | 3.3 s | 1.4 s | 2.6 s |
+
+**The stall targets of 2 s and 100 ms are missed.** The brokers used 3.9 of the 5 cores before the cut, and the median append took 100 to 300 ms for several seconds after the cut and after the return.
+
+- A live leader's range waited 3.06 to 3.08 s in four runs at different loads. That matches the native client's 3 s limit for a new connection after a timeout, as when a stale route names a broker that is cut off. It was not traced.
+- The profile of the survivors is flat. Raft is about 35% of the extra samples. Each entry with a seal also pings all voters for a clock sample, which doubles its messages and adds a round trip.
+- Polling the waiting subscribers at each tick was 6% of the extra samples, and passes over a failed link 5% of the first wave. Both now run a tenth as often.
+- Load balancing moves ranges among the survivors. It now waits while a loop has a backlog of recoveries, but the kept leaders' seals above are still its moves.
+
+## Not kept, or not built
+
+- **Pacing urgent recoveries** while CPU time is scarce, 12 every 50 ms. On 0.15 cores per broker, the kept leaders' stall in that burst fell from 151 to 101 ms, and the lost leaders' rose from 883 to 1,067 ms. On real
+  processes the latter is the larger miss.
+- **Loading all local ranges of a topic in one read.** A topic of 13 ranges on 7 to 10 leaders has under two per broker, and concurrent loads share a request already. Only the other half was built:
+  a load whose read times out at a shard that still answers others is repeated instead of refused. Its gain was not measured.
+- **Sending applied seals to the returned leader.** The recoverers would have to keep them for the whole outage. One read per segment, within the budget, needs no such state and no Raft entry.
+
+## Wrong guesses
+
+- That the first burst of recoveries was the longest stall of the other ranges. Voter replacement and load balancing were both longer.
+- That a follower may skip a recovery whenever it hears its leader again. An operator's unclean seal then reported success without sealing, which `SealSafetyTest` caught.
