@@ -31,6 +31,7 @@ Each file records one decision or check: the problem, the options with their num
 
 - [Storage layout](storage-layout.md)
 - [The store's index, the cleaner and cold reads](storage-index.md)
+- [The store's share of the data path: appends, reads by reference and bulk files](storage-data-path.md)
 - [Stalls of the group commit](storage-stalls.md)
 - [Crash and damage testing of the segment store](storage-crash-testing.md)
 - [Bad sectors, and torn writes that reach synced bytes](bad-sectors.md)
