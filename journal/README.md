@@ -49,6 +49,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Replicated registers](registers.md)
 - [Storing users, rules and quotas](stored-access-policy.md)
 - [Transaction coordinator](transaction-coordinator.md)
+- [Transactions in ranges, and who hides aborted records](range-transactions.md)
 - [Late changes](late-changes.md)
 - [The cost of the control loop](control-loop.md)
 - [Membership](membership.md)

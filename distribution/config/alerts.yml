@@ -70,6 +70,11 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The p99 of synced writes on {{ $labels.instance }} exceeds 25 ms."}
+      - alert: SeglogOldTransaction
+        expr: seglog_replication_old_transactions + seglog_replication_unknown_transactions > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A transaction holds the read_committed consumers of a range on {{ $labels.instance }}."}
       - alert: SeglogTokenKeysStale
         expr: seglog_security_jwks_stale == 1
         for: 5m

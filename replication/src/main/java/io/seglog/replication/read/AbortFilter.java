@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 
 /** Identifies the aborted batches in an interval of offsets. Immutable. */
 public final class AbortFilter {
+  static final AbortFilter NONE = new AbortFilter(Stream.empty());
+
   /** Replaces an aborted batch. Every Kafka client skips it, and advances beyond its offset. */
   private static final ControlRecord PLACEHOLDER = new ControlRecord(ControlRecord.Type.BEGIN, -1);
 

@@ -368,6 +368,8 @@ public final class RangeReadService implements RangeReader {
   private void readCommittedBatches(
       ReadableRange range, long offset, int maxBytes, Consumer<Result<ByteBuf>> callback) {
     RangeId rangeId = range.getRangeId();
+    // Another replica can be ahead, with batches of transactions that this one does not know yet.
+    long commitOffset = range.getCommitOffset();
     Consumer<Consumer<Result<ByteBuf>>> anyReplicaRead =
         done ->
             readLocatedSegment(
@@ -377,7 +379,10 @@ public final class RangeReadService implements RangeReader {
                 maxBytes,
                 (segment, segmentDone) ->
                     readAnyReplica(rangeId, segment, offset, maxBytes, segmentDone),
-                done);
+                result ->
+                    done.accept(
+                        result.map(
+                            batches -> AbortFilter.NONE.filterBatches(batches, commitOffset))));
     StoredSegment localSegment = findLocalSegment(range, offset);
     if (localSegment == null) {
       anyReplicaRead.accept(callback);

@@ -2,10 +2,12 @@ package io.seglog.simulation.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.Isolation;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.AbortInterval;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.BeginTransactionRequest;
@@ -21,7 +23,9 @@ import io.seglog.protocol.message.TransactionParticipant;
 import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +40,7 @@ final class RangeTransactionTest {
 
   private final TransactionCluster cluster =
       new TransactionCluster(
-          SEED, 5, Settings.DEFAULTS.withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
+          SEED, 6, Settings.DEFAULTS.withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
   private final RangeProbe probe = new RangeProbe(cluster, TOPIC, Map.of());
 
   @Test
@@ -49,12 +53,16 @@ final class RangeTransactionTest {
             record
                 .setCurrentNumber(number + 1)
                 .addAborts(AbortInterval.newBuilder().setFirstNumber(number).setCount(1)));
-    first.epoch++;
+    first.setIdentity(first.producerId, (short) (first.epoch + 1));
     assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED))
         .as("end without a marker")
         .isEqualTo(1);
 
-    commitValue(first.copyIdentity(first.id, Protocol.VERSION_2), "committed");
+    long startNanos = cluster.simulator.getNanoTime();
+    assertThat(first.sendValue(TOPIC, "committed")).isEqualTo(Errors.NONE);
+    assertThat(Duration.ofNanos(cluster.simulator.getNanoTime() - startNanos))
+        .isLessThan(Duration.ofMillis(200));
+    assertThat(first.endTransaction(true)).isEqualTo(Errors.NONE);
 
     probe.verifyCommittedValues(List.of("committed"));
     assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(4);
@@ -199,6 +207,30 @@ final class RangeTransactionTest {
     probe.verifyCommittedValues(expected);
     assertThat(probe.consumeValues(Isolation.READ_UNCOMMITTED, expected.size()))
         .isEqualTo(expected);
+  }
+
+  @Test
+  void letsNoVersion1BatchJoinTransactionAcrossUncleanSeal() {
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
+    commitValue(producer, "committed");
+    assertThat(producer.sendValue(TOPIC, "interrupted")).isEqualTo(Errors.NONE);
+    cluster.shards.runSeconds(1);
+    List<SimulatedBroker> lost =
+        List.of(
+            probe.getLeader(), probe.getBroker(probe.describeRange().route().getFollowerIds(0)));
+    lost.forEach(SimulatedBroker::wipeDisk);
+
+    lost.forEach(SimulatedBroker::startIfStopped);
+    cluster.shards.runSeconds(30);
+    probe.<Empty>callAdmin((admin, done) -> admin.sealUncleanly(new TopicRange(TOPIC, 0), done));
+
+    assertThat(producer.produceValue(TOPIC, "after the gap")).isEqualTo(Errors.INVALID_TXN_STATE);
+
+    assertThat(producer.initialize(60_000)).isEqualTo(Errors.NONE);
+    commitValue(producer, "next");
+    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED))
+        .isGreaterThan(Segments.MAX_RECORD_COUNT);
+    probe.verifyCommittedValues(List.of("committed", "next"));
   }
 
   @Test

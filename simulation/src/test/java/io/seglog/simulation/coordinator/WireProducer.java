@@ -231,7 +231,7 @@ final class WireProducer {
     connectionsByTarget.clear();
   }
 
-  private void setIdentity(long newProducerId, short newEpoch) {
+  void setIdentity(long newProducerId, short newEpoch) {
     producerId = newProducerId;
     epoch = newEpoch;
     sequencesByTopic.clear();

@@ -1,0 +1,32 @@
+# Transactions in ranges, and who hides aborted records
+
+## The problem
+
+Exactly-once jobs need `read_committed`, and a range has no single log on one broker: its segments have different replicas, and any replica, follower or gateway serves reads.
+Kafka's design sends each consumer the aborted batches with a list of aborts, and lets the client filter.
+
+## Who filters
+
+| Option | Assessment |
+|---|---|
+| The client, from a list in each response (the first plan; not built) | Each library has its own rule. librdkafka and franz-go remove one entry per marker, so a duplicate entry hides committed records. KafkaJS starts one abort per record and can leak, so it needs broker filtering anyway. Native consumers of 0.3 cannot filter, and gateways would have to forward the lists. |
+| The serving replica, for every client (chosen) | One filter for Fetch, gateways, native consumers and compaction. An aborted batch shrinks to 86 bytes. A response without aborted batches is passed by reference as before; one with them is copied once. |
+
+Native consumers catch up by reading sealed segments directly from any replica, which knows no outcomes. They could have been given the aborts in `ListSegments`, but 0.3 would then
+deliver aborted records. So a direct read stops at a transactional batch, and the subscription serves such offsets. The price is that this catch-up passes through the leader or a follower, as Kafka's Fetch does.
+
+## Where the table lives
+
+It is a nullable field of `ProducerTable`. Checkpoints, scans, tail copies and the shard rebuild already carry that object to the right offset, so each needed one line.
+A seal does not undo uncommitted batches in the table. Each transaction links to its predecessor until its marker has committed, and the snapshot walks back. The next segment always restores
+the table from the shard's reply, so a lost marker simply reappears as an open entry.
+
+A follower learns the commit offset only while it has readers. Keeping its ended transactions until then would grow with the segment, so it folds them into one lower bound.
+
+## What failed
+
+- A cached listing of a segment counted as complete if its sealed end *equalled* the last abort's marker. That marker is the first batch of the next segment, so the listing lacked it, and readers got
+  two aborted records. The test that seals after each step found it at step 9 of 11.
+- A read from another replica can return batches beyond the serving replica's commit offset, whose transactions it does not know. Review found that; such reads are now cut at that offset.
+- The first test of a lost outcome notice sent the next batch on a new connection, and passed with the waiting rule removed. The mutation test showed that, and the test now keeps its connection.
+- The model's mutation "a late batch joins the open transaction" is equivalent for version 2 records, because the producer's epoch also refuses them. Its test uses a late `BEGIN`.

@@ -1,0 +1,317 @@
+#!/usr/bin/env python3
+"""Exhaustive check of the rules in docs/internals/formats/range-transactions.md.
+
+There is one model per Kafka transaction version. Each assumes one outcome per
+number, and has one producer, 2 ranges, 2 client transactions, a timeout,
+reconnects and seals. A sent message may arrive at any later time, repeatedly,
+or never.
+
+Not covered: the register, group offsets, expiry, compaction, the lookup of
+aborts in sealed segments, and the seal protocol itself.
+
+Each mutation drops one rule and must yield a counterexample, which is printed
+as a test scenario. Arguments select models by name: version1, version2. Most of
+the run time goes to the 4 million states of range_forgets_last_number.
+"""
+import sys
+from collections import deque
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, TypeVar
+
+COMMIT, ABORT, FENCE = "COMMIT", "ABORT", "FENCE"
+NO_OUTCOME = ""
+NO_NUMBER = -1
+T = TypeVar("T")
+
+
+def set_item(values: tuple[T, ...], index: int, value: T) -> tuple[T, ...]:
+    return values[:index] + (value,) + values[index + 1:]
+
+
+TRANSACTION_COUNT = 2
+# How many ranges each client transaction writes, by version. Version 1 has many more interleavings.
+RANGE_COUNTS = {1: (2, 1), 2: (2, 2)}
+MAX_NUMBER = 2
+VERSION_2_MUTATIONS = (
+    "next_batch_joins_open_transaction",
+    "next_batch_implies_commit",
+    "late_batch_joins_open_transaction",
+    "late_outcome_ends_open_transaction",
+    "leader_aborts_on_local_timeout",
+    "seal_drops_open_transaction",
+    "seal_keeps_uncommitted_marker",
+)
+VERSION_1_MUTATIONS = (
+    "end_applies_to_current_number",
+    "add_applies_to_current_number",
+    "add_is_answered_before_number_is_stored",
+    "timeout_keeps_epoch",
+    "add_is_answered_before_begin_commits",
+    "range_forgets_last_number",
+    "client_aborts_without_epoch_bump",
+)
+DATA, BEGIN, MARKER, ADD, END = "DATA", "BEGIN", "MARKER", "ADD", "END"
+
+
+class Record(NamedTuple):
+    kind: str
+    number: int
+    epoch: int = 0
+    transaction: int = NO_NUMBER  # The client's view, which only deduplication and the checks use.
+    outcome: str = NO_OUTCOME
+
+
+class Range(NamedTuple):
+    log: tuple[Record, ...] = ()
+    commit_offset: int = 0
+    open_number: int = NO_NUMBER
+    open_epoch: int = 0
+    min_number: int = 0
+
+
+class Message(NamedTuple):
+    kind: str
+    number: int  # NO_NUMBER if the connection that carries it has no number.
+    range_index: int = NO_NUMBER
+    epoch: int = 0
+    transaction: int = NO_NUMBER
+    outcome: str = NO_OUTCOME
+
+
+class ParticipantState(NamedTuple):
+    outcomes: tuple[str, ...] = ()  # Indexed by number.
+    begun_number: int = 0
+    ranges: tuple[Range, ...] = (Range(), Range())
+    messages: frozenset[Message] = frozenset()
+    epoch: int = 0
+    connection_number: int = 0
+    transaction: int = 0
+    sent_count: int = 0
+    requests: tuple[str, ...] = ()  # The outcome that the client requested, per transaction.
+    results: tuple[str, ...] = ()  # The outcome that it was told.
+
+
+def apply_record(r: Range, record: Record, mutation: str) -> Range:
+    r = r._replace(log=r.log + (record,))
+    if record.kind == MARKER:
+        min_number = 0 if mutation == "range_forgets_last_number" else record.number + 1
+        return r._replace(open_number=NO_NUMBER, open_epoch=0, min_number=min_number)
+    if r.open_number == NO_NUMBER:
+        return r._replace(open_number=record.number, open_epoch=record.epoch)
+    return r
+
+
+def append_record(s: ParticipantState, range_index: int, record: Record, mutation: str) -> ParticipantState:
+    return s._replace(ranges=set_item(s.ranges, range_index, apply_record(s.ranges[range_index], record, mutation)))
+
+
+def has_batch(records: tuple[Record, ...], transaction: int) -> bool:
+    return any(record.kind == DATA and record.transaction == transaction for record in records)
+
+
+def count_acknowledged_batches(s: ParticipantState) -> int:
+    return sum(has_batch(r.log[:r.commit_offset], s.transaction) for r in s.ranges)
+
+
+def is_fenced(s: ParticipantState, epoch: int) -> bool:
+    return FENCE in s.outcomes[epoch:]
+
+
+def generate_client_steps(
+        s: ParticipantState, version: int, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    if s.transaction == TRANSACTION_COUNT:
+        return
+    name, number = f"client transaction {s.transaction}", s.connection_number
+    range_count = RANGE_COUNTS[version][s.transaction]
+    is_ending = len(s.requests) > s.transaction
+    if number == NO_NUMBER and (is_ending or not is_fenced(s, s.epoch)):
+        # The broker has read the acceptors and refused the request, and the client repeats it.
+        stored_number = max(s.epoch, s.begun_number) if is_ending else len(s.outcomes)
+        yield f"the connection gets number {stored_number}", s._replace(connection_number=stored_number)
+    if version == 1 and number != NO_NUMBER:
+        yield "the client reconnects", s._replace(connection_number=NO_NUMBER)
+    if not is_ending:
+        if s.sent_count < range_count:
+            r = s.ranges[s.sent_count]
+            records = r.log if mutation == "add_is_answered_before_begin_commits" else r.log[:r.commit_offset]
+            is_stored = number <= s.begun_number or mutation == "add_is_answered_before_number_is_stored"
+            if version == 2 or (is_stored and Record(BEGIN, number, s.epoch) in records):
+                batch = Message(DATA, number if version == 2 else NO_NUMBER, s.sent_count, s.epoch, s.transaction)
+                yield f"{name} sends a batch to range {s.sent_count}", s._replace(
+                    messages=s.messages | {batch}, sent_count=s.sent_count + 1)
+            else:
+                yield f"{name} adds range {s.sent_count}", s._replace(
+                    messages=s.messages | {Message(ADD, number, s.sent_count, s.epoch)})
+        acknowledged_count = count_acknowledged_batches(s)
+        if acknowledged_count == range_count:
+            yield f"{name} commits", s._replace(requests=s.requests + (COMMIT,))
+        if s.sent_count > 0:
+            # Since KIP-360, a version 1 client that gives up a batch also bumps its epoch.
+            bumps_epoch = (version == 1 and acknowledged_count < s.sent_count
+                           and mutation != "client_aborts_without_epoch_bump")
+            yield f"{name} aborts", s._replace(requests=s.requests + (FENCE if bumps_epoch else ABORT,))
+        return
+    end = Message(END, number, epoch=s.epoch, outcome=s.requests[-1])
+    yield f"{name} sends EndTxn", s._replace(messages=s.messages | {end})
+    if end in s.messages and 0 <= number < len(s.outcomes) and number < MAX_NUMBER:
+        outcome = s.outcomes[number]
+        result = COMMIT if outcome == COMMIT else ABORT
+        yield f"{name} is told {result}", s._replace(
+            epoch=number + 1 if version == 2 or outcome == FENCE else s.epoch, connection_number=number + 1,
+            transaction=s.transaction + 1, sent_count=0, results=s.results + (result,))
+
+
+def generate_coordinator_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    current_number = len(s.outcomes)
+    if current_number > MAX_NUMBER:
+        return
+    for message in sorted(s.messages):
+        is_unnumbered = message.number == NO_NUMBER and not is_fenced(s, message.epoch)
+        if message.kind == END and (
+                message.number == current_number or (is_unnumbered and mutation == "end_applies_to_current_number")):
+            yield f"an EndTxn decides {message.outcome} for number {current_number}", s._replace(
+                outcomes=s.outcomes + (message.outcome,))
+        if message.kind == ADD and message.number > s.begun_number:
+            yield f"the acceptors store begun number {message.number}", s._replace(begun_number=message.number)
+        if message.kind == ADD and is_unnumbered and mutation == "add_applies_to_current_number":
+            yield f"an AddPartitionsToTxn gets number {current_number}", s._replace(
+                messages=s.messages | {message._replace(number=current_number)})
+    if any(r.open_number == current_number for r in s.ranges):
+        outcome = ABORT if mutation == "timeout_keeps_epoch" else FENCE
+        yield f"number {current_number} times out", s._replace(outcomes=s.outcomes + (outcome,))
+
+
+def generate_append_steps(
+        s: ParticipantState, version: int, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    for message in sorted(s.messages):
+        if message.kind == END:
+            continue
+        index, number = message.range_index, message.number
+        r = s.ranges[index]
+        may_open = r.open_number == NO_NUMBER and number >= r.min_number
+        if message.kind == ADD:
+            if may_open:
+                yield f"range {index} appends BEGIN {number}", append_record(
+                    s, index, Record(BEGIN, number, message.epoch), mutation)
+            continue
+        if has_batch(r.log, message.transaction):
+            continue
+        label = f"range {index} appends the batch of transaction {message.transaction}"
+        batch = Record(DATA, number, message.epoch, message.transaction)
+        is_open = r.open_number != NO_NUMBER
+        if version == 1:
+            if is_open and r.open_epoch == message.epoch:
+                yield label, append_record(s, index, batch._replace(number=r.open_number), mutation)
+        elif (may_open or number == r.open_number
+              or (is_open and number > r.open_number and mutation == "next_batch_joins_open_transaction")
+              or (is_open and number < r.open_number and mutation == "late_batch_joins_open_transaction")):
+            yield label, append_record(s, index, batch, mutation)
+        elif is_open and number > r.open_number and mutation == "next_batch_implies_commit":
+            committed = append_record(s, index, Record(MARKER, r.open_number, outcome=COMMIT), mutation)
+            yield label + " after a COMMIT marker", append_record(committed, index, batch, mutation)
+
+
+def generate_leader_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    for index, r in enumerate(s.ranges):
+        if r.open_number != NO_NUMBER:
+            first_number = 0 if mutation == "late_outcome_ends_open_transaction" else r.open_number
+            outcomes = set(s.outcomes[first_number:r.open_number + 1])
+            if mutation == "leader_aborts_on_local_timeout":
+                outcomes.add(ABORT)
+            for outcome in sorted(outcomes):
+                marker = Record(MARKER, r.open_number, outcome=COMMIT if outcome == COMMIT else ABORT)
+                yield f"range {index} appends {marker.outcome} {marker.number}", append_record(
+                    s, index, marker, mutation)
+        if r.commit_offset < len(r.log):
+            yield f"range {index} commits a batch", s._replace(
+                ranges=set_item(s.ranges, index, r._replace(commit_offset=r.commit_offset + 1)))
+        # A recovery that includes uncommitted batches equals their commit, followed by this seal.
+        sealed = Range(commit_offset=r.commit_offset)
+        for record in r.log[:r.commit_offset]:
+            sealed = apply_record(sealed, record, mutation)
+        if mutation == "seal_drops_open_transaction":
+            sealed = sealed._replace(open_number=NO_NUMBER)
+        if mutation == "seal_keeps_uncommitted_marker":
+            sealed = r._replace(log=sealed.log)
+        yield f"range {index} is sealed at {r.commit_offset}", s._replace(ranges=set_item(s.ranges, index, sealed))
+
+
+def generate_participant_steps(
+        s: ParticipantState, version: int, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    yield from generate_client_steps(s, version, mutation)
+    yield from generate_coordinator_steps(s, mutation)
+    yield from generate_append_steps(s, version, mutation)
+    yield from generate_leader_steps(s, mutation)
+
+
+def find_participant_violation(s: ParticipantState, _mutation: str) -> str | None:
+    outcomes_by_transaction = [{result} for result in s.results] + [set()] * (TRANSACTION_COUNT - len(s.results))
+    for index, r in enumerate(s.ranges):
+        for offset, record in enumerate(r.log):
+            if record.kind != DATA:
+                continue
+            # As in Kafka's consumers, the producer's next marker decides whether a batch is delivered.
+            marker = next((later for later in r.log[offset:] if later.kind == MARKER), None)
+            if marker is None and r.open_number == NO_NUMBER:
+                return f"range {index} does not track the open transaction {record.transaction}"
+            if marker is None:
+                continue
+            if marker.outcome == COMMIT and s.requests[record.transaction:record.transaction + 1] != (COMMIT,):
+                return f"range {index} delivers transaction {record.transaction}, whose commit was not requested"
+            outcomes_by_transaction[record.transaction] = outcomes_by_transaction[record.transaction] | {marker.outcome}
+    for transaction, outcomes in enumerate(outcomes_by_transaction):
+        if len(outcomes) > 1:
+            return f"the ranges and the client disagree on the outcome of transaction {transaction}"
+    return None
+
+
+class Model(NamedTuple):
+    name: str
+    initial_state: tuple
+    generate_steps: Callable[[tuple, str], Iterator[tuple[str, tuple]]]
+    find_violation: Callable[[tuple, str], str | None]
+    mutations: tuple[str, ...]
+
+
+MODELS = (
+    Model("version2", ParticipantState(), lambda s, mutation: generate_participant_steps(s, 2, mutation),
+          find_participant_violation, VERSION_2_MUTATIONS),
+    Model("version1", ParticipantState(), lambda s, mutation: generate_participant_steps(s, 1, mutation),
+          find_participant_violation, VERSION_1_MUTATIONS),
+)
+
+
+def search_states(model: Model, mutation: str) -> tuple[int, list[str]]:
+    """Returns the state count and the shortest counterexample, which is empty if none exists."""
+    parents: dict[tuple, tuple[tuple, str] | None] = {model.initial_state: None}
+    queue = deque([model.initial_state])
+    while queue:
+        state = queue.popleft()
+        if violation := model.find_violation(state, mutation):
+            trace = [f"VIOLATION: {violation}"]
+            while parent := parents[state]:
+                state, label = parent
+                trace.append(label)
+            return len(parents), trace[::-1]
+        for label, successor in model.generate_steps(state, mutation):
+            if successor not in parents:
+                parents[successor] = (state, label)
+                queue.append(successor)
+    return len(parents), []
+
+
+def main() -> int:
+    failure_count = 0
+    for model in MODELS:
+        if sys.argv[1:] and model.name not in sys.argv[1:]:
+            continue
+        for mutation in ("", *model.mutations):
+            state_count, trace = search_states(model, mutation)
+            print(f"{model.name}, {mutation or 'all rules'}: {state_count} states,"
+                  f" {'; '.join(trace) or 'no violation'}", flush=True)
+            failure_count += bool(trace) != bool(mutation)
+    return 1 if failure_count else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
