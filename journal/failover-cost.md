@@ -55,7 +55,11 @@ and took up to a core of the five, so **the counts are results and the stalls ar
 |---|---|---|---|---|---|---|
 | 0.3 | 1.89; 2.14 | 31,273; 35,985 | 23,058; 23,850 | 3.5; 2.8 s | 3.3; 1.9 s | 3.5; 2.6 s |
 | `fc96b549`, before the cost per group | 0.43; 0.41 | 0; 11 | 6,083; 5,872 | 5.9; 3.4 s | 2.3; 1.9 s | 3.1; 3.1 s |
-| `45a38d99` | 0.39 | 11 | 5,120 | 3.3 s | 1.4 s | 2.6 s |
+| `45a38d99` | 0.39; 0.42 | 11; 12 | 5,120; 4,628 | 3.3; 3.3 s | 1.4; 1.9 s | 2.6; 2.3 s |
+
+Two runs of `datacenter-and-broker-loss:20s` lost nothing, and most appends waited 2 to 3 s for the second failure. But **a few ranges waited 10.6 and 12.5 s, until the return.** They were not traced. One way into that state is certain:
+a segment opens with a held follower, and its leader fails before the other follower has its `SOLE` mark. That follower's fence is then no quorum. A mark in the shard's record of the segment would close the window.
+The first cut of the second run stalled appends for 8.5 s.
 
 **The stall targets of 2 s and 100 ms are missed.** The brokers used 3.9 of the 5 cores before the cut, and the median append took 100 to 300 ms for several seconds after the cut and after the return.
 
