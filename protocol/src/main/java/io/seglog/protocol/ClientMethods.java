@@ -61,5 +61,8 @@ public final class ClientMethods {
   /** The {@code FindOffsetRequest.timestamp} that finds the start offset. */
   public static final long EARLIEST_TIMESTAMP = -2;
 
+  /** The {@code FindOffsetRequest.timestamp} that finds the first record with the greatest one. */
+  public static final long MAX_TIMESTAMP = -3;
+
   private ClientMethods() {}
 }

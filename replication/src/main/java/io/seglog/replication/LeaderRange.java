@@ -9,6 +9,9 @@ import java.util.function.Consumer;
 public interface LeaderRange extends ReadableRange {
   String getTopicName();
 
+  /** Returns the greatest committed timestamp of the active segment, or -1. */
+  long getActiveMaxTimestamp();
+
   /** Returns whether this broker has recovered a segment of the range in the last few seconds. */
   boolean isRecentlyRecovered();
 

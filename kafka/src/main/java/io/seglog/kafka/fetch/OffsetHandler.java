@@ -46,8 +46,7 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 /** Serves ListOffsets and OffsetForLeaderEpoch. Neither answers from a deposed leader's state. */
 public record OffsetHandler(AdapterContext context, TopicDirectory directory, KnownRoutes routes) {
   public void registerApis(ApiRegistry registry) {
-    // Later versions add only searches for the greatest timestamp and for tiered storage.
-    registry.registerApi(ApiKeys.LIST_OFFSETS, 6, ListOffsetsRequest.class, this::listOffsets);
+    registry.registerApi(ApiKeys.LIST_OFFSETS, 10, ListOffsetsRequest.class, this::listOffsets);
     registry.registerApi(
         ApiKeys.OFFSET_FOR_LEADER_EPOCH,
         4,
@@ -101,10 +100,24 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
       return response.setErrorCode(KafkaErrors.toPartitionError(result.getFailure(), topic).code());
     }
     FindOffsetResponse found = result.getValue();
-    boolean hasMatch = request.timestamp() < 0 || found.getTimestamp() >= 0;
+    boolean hasMatch = found.getTimestamp() >= 0 || isBoundary(request.timestamp());
     return hasMatch
         ? response.setOffset(found.getOffset()).setTimestamp(found.getTimestamp())
         : response;
+  }
+
+  private static boolean isBoundary(long timestamp) {
+    return timestamp == ListOffsetsRequest.LATEST_TIMESTAMP
+        || timestamp == ListOffsetsRequest.EARLIEST_TIMESTAMP
+        || timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP;
+  }
+
+  /** All records are local. The search for the last tiered one only checks the partition. */
+  private static long translateTimestamp(long timestamp) {
+    return timestamp == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP
+            || timestamp == ListOffsetsRequest.LATEST_TIERED_TIMESTAMP
+        ? ListOffsetsRequest.EARLIEST_TIMESTAMP
+        : timestamp;
   }
 
   private void listEpochEnds(KafkaCall<OffsetsForLeaderEpochRequest> call) {
@@ -200,7 +213,7 @@ public record OffsetHandler(AdapterContext context, TopicDirectory directory, Kn
                 .startSearch(
                     topic,
                     topicId.getRangeId(request.partitionIndex()),
-                    request.timestamp(),
+                    translateTimestamp(request.timestamp()),
                     isolation,
                     forwards);
     TopicInfo hint =

@@ -57,6 +57,12 @@ abstract sealed class RangeView extends ObservedRange implements LeaderRange per
 
   abstract @Nullable ActiveSegment getSegment();
 
+  @Override
+  public long getActiveMaxTimestamp() {
+    ActiveSegment segment = getSegment();
+    return segment == null ? -1 : segment.getCommittedMaxTimestamp();
+  }
+
   RangeState getState() {
     return state;
   }

@@ -20,7 +20,7 @@ import io.seglog.replication.LeaderRange;
 import io.seglog.runtime.EventLoop;
 import java.util.function.Consumer;
 
-/** Finds the start offset, the commit offset, or the first record at or after a timestamp. */
+/** Finds the start offset, the commit offset, or a record by its timestamp. */
 final class OffsetFinder {
   private static final long NO_TIMESTAMP = -1;
   private static final int SCAN_BYTES = 256 << 10;
@@ -64,6 +64,12 @@ final class OffsetFinder {
                 long startOffset = Math.max(page.getStartOffset(), range.getStartOffset());
                 callback.accept(Result.ofValue(createResponse(startOffset, NO_TIMESTAMP)));
               }));
+    } else if (timestamp == ClientMethods.MAX_TIMESTAMP) {
+      confirmEndOffset(
+          range,
+          isolation,
+          Result.forwardFailure(
+              callback, endOffset -> findMaxTimestamp(range, endOffset, callback)));
     } else if (timestamp >= 0) {
       confirmEndOffset(
           range,
@@ -75,8 +81,30 @@ final class OffsetFinder {
     } else {
       callback.accept(
           Result.ofFailure(
-              ErrorCode.INVALID_REQUEST, "timestamp=" + timestamp + " must be at least -2"));
+              ErrorCode.INVALID_REQUEST, "timestamp=" + timestamp + " must be at least -3"));
     }
+  }
+
+  private void findMaxTimestamp(
+      LeaderRange range, long endOffset, Consumer<Result<FindOffsetResponse>> callback) {
+    long activeTimestamp = Math.max(0, range.getActiveMaxTimestamp());
+    var search =
+        new MaxTimestampSearch(
+            (timestamp, done) ->
+                new TimestampSearch(range, timestamp, endOffset, done).findNextSegment(),
+            callback);
+    locator.listSegments(
+        ListSegments.newBuilder()
+            .setRange(range.getRangeId().toKey())
+            .setFromOffset(range.getStartOffset())
+            .setMinTimestamp(activeTimestamp),
+        Result.forwardFailure(
+            callback,
+            page ->
+                search.searchFrom(
+                    page.getSegmentsList().stream()
+                        .mapToLong(SegmentInfo::getMaxTimestamp)
+                        .reduce(activeTimestamp, Math::max))));
   }
 
   private static void confirmEndOffset(

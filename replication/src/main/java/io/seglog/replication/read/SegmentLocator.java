@@ -81,8 +81,12 @@ final class SegmentLocator {
 
   /** Asks the shard for the start offset and the first segment that matches {@code request}. */
   void listFirstSegment(ListSegments.Builder request, Consumer<Result<SegmentPage>> callback) {
+    listSegments(request.setLimit(1), callback);
+  }
+
+  void listSegments(ListSegments.Builder request, Consumer<Result<SegmentPage>> callback) {
     shardMonitor.submitRead(
-        Operation.newBuilder().setListSegments(request.setLimit(1)).build(),
+        Operation.newBuilder().setListSegments(request).build(),
         result -> callback.accept(result.map(OperationResult::getSegmentPage)));
   }
 

@@ -155,6 +155,8 @@ class KafkaFuzzTest {
       case "INT16" -> (short) number;
       case "INT32" -> (int) number;
       case "INT64" -> number;
+      case "FLOAT64" ->
+          sampler.drawElement(List.of(0.0, -1.0, 0.5, 1e6, Double.MAX_VALUE, Double.NaN));
       case "UUID" -> sampler.drawElement(topicIds);
       case "STRING" -> sampler.drawElement(STRINGS);
       case "BYTES" -> ByteBuffer.allocate(sampler.drawInteger(0, 12));

@@ -232,6 +232,25 @@ class JavaClientsTest {
         .hasMessageContaining("range");
   }
 
+  @Test
+  void findsGreatestTimestampAfterTrims() {
+    var partition = new TopicPartition(createTopic(), 0);
+    assertThat(findOffset(partition, OffsetSpec.maxTimestamp())).isEqualTo(-1);
+    try (var producer = clients.createProducer(Map.of())) {
+      for (long timestamp : List.of(100L, 900L, 200L, 300L, 300L, 50L)) {
+        awaitResult(
+            producer.send(new ProducerRecord<>(partition.topic(), 0, timestamp, "key", "value")));
+      }
+    }
+    assertThat(findOffset(partition, OffsetSpec.maxTimestamp())).isEqualTo(1);
+
+    awaitResult(admin.deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(2))).all());
+
+    assertThat(findOffset(partition, OffsetSpec.maxTimestamp())).isEqualTo(3);
+    assertThat(findOffset(partition, OffsetSpec.earliestLocal())).isEqualTo(2);
+    assertThat(findOffset(partition, OffsetSpec.latestTiered())).isEqualTo(-1);
+  }
+
   /** K2: clients ignore metadata whose leader epoch is below one that they have seen. */
   @Test
   void continuesWithoutSkippingRecordsAfterTopicIsRecreated() {
