@@ -3,11 +3,13 @@ package io.seglog.simulation.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.metadata.state.Range;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.Isolation;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Segments;
+import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.AbortInterval;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.BeginTransactionRequest;
@@ -18,9 +20,11 @@ import io.seglog.protocol.message.ParticipantOutcome;
 import io.seglog.protocol.message.RangeProducer;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionParticipant;
 import io.seglog.replication.compaction.CompactionSettings;
+import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -45,6 +49,20 @@ final class RangeTransactionTest {
 
   @Test
   void nextTransactionWaitsForMarkerWhoseNoticeIsLost() {
+    verifyLostNotice();
+  }
+
+  @Test
+  void waitingBatchContinuesInNextSegment() {
+    probe.<TopicInfo>callAdmin(
+        (admin, done) -> admin.alterTopic(TOPIC, 0, Map.of("segment.bytes", "1"), Set.of(), done));
+
+    verifyLostNotice();
+
+    assertThat(probe.describeRange().segments()).hasSize(2);
+  }
+
+  private void verifyLostNotice() {
     WireProducer first = sendValue(Protocol.VERSION_2, "aborted");
     long number = first.getFirstTransaction().getNumber();
     cluster.changeRecord(
@@ -207,6 +225,49 @@ final class RangeTransactionTest {
     probe.verifyCommittedValues(expected);
     assertThat(probe.consumeValues(Isolation.READ_UNCOMMITTED, expected.size()))
         .isEqualTo(expected);
+
+    // After the BEGIN and a record, each pair of transactions takes 4 offsets. Compaction has
+    // merged them.
+    probe.trimRange(2 + 4 * 10);
+    probe.verifyCommittedValues(expected.subList(10, expected.size()));
+  }
+
+  @Test
+  void refusesNewProducerIdsAtLimitUntilOneExpires() {
+    int limit = TransactionTable.MAX_ENTRY_COUNT;
+    int callCount = 256;
+    for (int firstId = 0; firstId < limit; firstId += callCount) {
+      var requests = new ArrayList<BeginTransactionRequest>();
+      var outcomes = ApplyOutcomesRequest.newBuilder();
+      for (int producerId = firstId; producerId < firstId + callCount; producerId++) {
+        var participant =
+            TransactionParticipant.newBuilder()
+                .setRange(probe.rangeId.toKey())
+                .setTransaction(
+                    TransactionKey.newBuilder()
+                        .setProducerId(producerId)
+                        .setNumber(TransactionNumbers.computeNumber(producerId, 0)));
+        requests.add(BeginTransactionRequest.newBuilder().setParticipant(participant).build());
+        outcomes
+            .addOutcomesBuilder()
+            .setParticipant(participant)
+            .setOutcome(TransactionOutcome.TRANSACTION_ABORTED);
+      }
+      assertThat(probe.callLeader(ParticipantMethods.BEGIN_TRANSACTION, requests))
+          .allMatch(Result::isSuccess);
+      assertThat(probe.callLeader(ParticipantMethods.APPLY_OUTCOMES, outcomes.build()).isSuccess())
+          .isTrue();
+    }
+    assertThat(probe.describeRange().segments())
+        .hasSize(limit / TransactionTable.MAX_SEGMENT_ABORT_COUNT);
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
+
+    assertThat(beginTransaction(producer).getFailure().getMessage())
+        .contains("32768 transactional producers");
+
+    cluster.shards.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS + 5);
+    commitValue(producer, "admitted");
+    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2L * limit + 2);
   }
 
   @Test
