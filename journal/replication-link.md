@@ -26,3 +26,58 @@ marks every earlier opening as fenced. A first design let the first handshake re
 
 The model has no concurrent recoveries, and they break its rule: another recovery can copy a batch from the other follower to the marked one, which then holds more
 than the leader has synced. A copied batch therefore clears the mark.
+
+## Results
+
+Single runs on a busy shared host, with every record verified.
+
+| Run | Result |
+|---|---|
+| SIGSTOP of a follower for 12 s, one range at 40,000 records/s | Longest append 16 ms at the cut, 20 ms at the return, 73 ms in between |
+| `datacenter-loss`, 9 brokers, 30 topics | 0.32 seals per range, none under a live leader; those ranges stalled 72 ms, the others 774 ms |
+| The same with 1,000 topics | 856 ms for under 1% of one second's appends to live leaders. Probably first lookups that wait for an election; not proven. |
+| 21 brokers, 128 shards, 6 cores | 0.40 seals per range; stalls of 2.1 s, and **1.8 s under a live leader**, beside 255 balancing rolls |
+| `bin/simulate` | No failure in 1,500 seeds. Of the first 300, 131 resumed a link, and 49 sent missed batches. |
+
+## CPU per record
+
+**Half of 0.3's is missed.** `teams` on three brokers that share four cores; µs of all threads but the compilers; three alternating runs of 7 s on a busy host.
+The later rows are commit 943e7963, so they include load-following pacing and the store's changes, which account for most of the gain at 60,000.
+
+| Build | 60,000 records/s | 300,000 records/s |
+|---|---|---|
+| 0.3 | 36.4, 27.2, 28.6 | 11.3, 8.7, 10.6 |
+| With 0.3's JVM options | 22.8, 16.8, 19.7 | 9.4, 8.6, 7.5 |
+| With the JVM's default inlining, and large frames cached per loop | 19.7, 18.3, 19.1 | 9.1, 8.3, 6.8 |
+
+On an idle host, the data loops alone took 35.4 to 36.2 µs in 0.3 and 19.8 to 20.4 in the last row's build at 60,000. At 300,000 they took 8.9 against 7.5 and 7.9,
+without one run of each that missed the rate. The noise exceeds the small steps, so these are shares of a profile's samples at 250,000 to 300,000 records/s:
+
+| Step | Gain | Verdict |
+|---|---|---|
+| One checksum per frame instead of one per batch | None that I could measure. It takes 1.0% on leaders and followers together. | Kept: it also covers slots and offsets |
+| Logging from the receive buffer | Not built. Direct I/O needs aligned memory, and the tail cache keeps bytes for seconds, so one copy remains. | |
+| A producer's timestamp inside its entry; the writer sketch inside the range's activity | Removes an access that took 1.8% | Kept |
+| Prefetching a frame's replicas and producer entries on followers; a frame's ranges before commits | 5 and 12% of that stage, so about 1%; none for commits. Alternate frames used each variant. | Rejected: f7260bd3, removed in fedd1eb6 |
+| Frames of up to 256 KiB from the loop's buffer cache | Clearing new chunks fell from 2.8% to 0 | Kept |
+| Huge pages for direct memory | None visible, in one run | Unchanged |
+| The JVM's default inlining | At most 5% | Rejected: 087802a3, undone in "Limit inlining again" |
+| Default trap limits too | Perhaps 7% of the loop's user time, in one run | Not taken: a failover discards that code |
+
+A wrong guess: one profile's ratio of user to kernel samples suggested that default inlining saves 20%, and I committed it on that. Alternating runs gave 3 to 8% at 300,000 including
+the buffer cache. A cold start at 300,000 records/s then averaged 159,000 to 211,000 over 28 s, against 254,000 to 292,000 in 0.3, and a killed broker stalled the other
+ranges for 239 to 508 ms against 225 to 325. Those two comparisons include all other changes since 0.3, and **I did not repeat them after restoring the limits**.
+
+Another wrong guess was that cache misses on range state dominate. Prefetching them gained almost nothing, so I did not move that state into one array.
+What remains, in percent of all samples:
+
+| Stage | 60,000 | 300,000 |
+|---|---|---|
+| Sends and receives | 14 | 16 |
+| Leader append, with validation | 10 | 20 |
+| Follower append | 8 | 15 |
+| Commits and replies; pushes | 4; 5 | 6; 16 |
+| Log writers; sorting and maintenance | 12; 21 | 11; 14 |
+
+Next to try: look a committed batch up once for all of its subscribers, with one clock read; encode a frame once for both followers, with slots per loop; and parse
+entries from a `MemorySegment`, because the checked `ByteBuf` accessors are spread over every stage.
