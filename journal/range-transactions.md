@@ -30,3 +30,24 @@ A follower learns the commit offset only while it has readers. Keeping its ended
 - A read from another replica can return batches beyond the serving replica's commit offset, whose transactions it does not know. Review found that; such reads are now cut at that offset.
 - The first test of a lost outcome notice sent the next batch on a new connection, and passed with the waiting rule removed. The mutation test showed that, and the test now keeps its connection.
 - The model's mutation "a late batch joins the open transaction" is equivalent for version 2 records, because the producer's epoch also refuses them. Its test uses a late `BEGIN`.
+
+## Measurements
+
+Three brokers and the clients shared four cores of a busy host, so differences of a few percent are noise.
+
+**Traffic without transactions** gains a test of the attributes and a null check per batch and read. `seglog bench --workload teams -w teams=6 --rate 30000 --warmup 25s --duration 20s`
+alternated `1f78a45b` and its parent. The medians differ by 1.1% and the means by -1.8%, but the runs spread by 10%, so this does not resolve 2%.
+
+| Broker CPU per record | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Before | 78.2 µs | 79.2 µs | 82.1 µs |
+| After | 73.4 µs | 80.1 µs | 81.7 µs |
+
+**Reads** of one range with 300,000 records of 1,000 bytes, in segments of 64 MiB and transactions of 150 records. The topics were read in this order, so the later ones had warmer brokers.
+Every count was exact, and no reader got an aborted record.
+
+| Topic | Java 4.4, `read_committed`, 4 runs | `seglog consume`, with its start, 3 runs | The same of release 0.3 |
+|---|---|---|---|
+| No transactions | 1.89, 1.17, 0.85, 0.76 s | 2.1 to 2.4 s | 2.1 to 2.2 s |
+| All committed | 1.17, 0.90, 0.91, 0.90 s | 1.7 to 2.0 s | 1.6 to 1.7 s |
+| Every fifth aborted, which needs scans | 1.45, 0.88, 0.89, 0.90 s | 1.5 to 1.6 s | 1.4 to 1.5 s |
