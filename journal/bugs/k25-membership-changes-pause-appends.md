@@ -11,7 +11,8 @@ decommission under overload took 8 minutes. kafka-python 2.0 with its defaults f
 new broker loads classes at its first range. kafka-python 2.0 does not retry by default. See [move-cost.md](../move-cost.md).
 
 **Fix:** Once its removal has started, a broker closes the connections of its native producers. Their next appends go to a follower, which redirects them.
-A producer whose connection had already ended, after two idle minutes, still waits 600 ms for a host that is gone.
+A client whose connection had already ended, after two idle minutes, looks the topic up while it connects again, and leaves the connection if the leader has changed.
+That costs one lookup per topic and idle period. In 2 of 12 seeds with six brokers the lookup went to the vanished host too, which still takes 600 ms.
 
 **Failed attempts:** A lookup after 100 ms without a reply was rejected: distant clients, and all clients of an overloaded broker, would add lookups. The Java producer's pause was not attempted.
 

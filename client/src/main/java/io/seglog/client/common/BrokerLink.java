@@ -70,6 +70,7 @@ public class BrokerLink {
 
   private boolean monitoring;
   private boolean temporary;
+  private boolean closedWhileIdle;
   private long checkedFrameCount;
   private int checkedUndeliveredBytes;
   private int silentTicks;
@@ -185,6 +186,11 @@ public class BrokerLink {
     return channel != null && channel.getReceivedFrameCount() > 0;
   }
 
+  /** Returns whether the broker has sent nothing since the idle timeout closed its connection. */
+  final boolean isUnconfirmedSinceIdleTimeout() {
+    return closedWhileIdle && !hasAnswered();
+  }
+
   /** Opens a connection and pings the broker. Returns false if a connection exists. */
   final boolean tryConnect() {
     if (channel != null) {
@@ -278,7 +284,10 @@ public class BrokerLink {
 
   private void scheduleIdleTimeout(long timeoutNanos) {
     timer.cancel();
-    timer = environment.eventLoop().schedule(timeoutNanos, this::disconnect);
+    timer = environment.eventLoop().schedule(timeoutNanos, () -> {
+      disconnect();
+      closedWhileIdle = true;
+    });
   }
 
   private void countSilentTick(RpcChannel openChannel) {
@@ -399,6 +408,7 @@ public class BrokerLink {
     if (channel != null) {
       channel.close();
       channel = null;
+      closedWhileIdle = false;
       batcher = null;
       timer.cancel();
       monitoring = false;

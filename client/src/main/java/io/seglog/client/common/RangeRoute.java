@@ -54,6 +54,7 @@ public final class RangeRoute {
   private int refusalCount;
 
   private boolean deleted;
+  private boolean verifyingLeader;
 
   RangeRoute(ClientContext context, TopicRoutes topic, RangeId rangeId, Route route) {
     this.context = context;
@@ -111,6 +112,9 @@ public final class RangeRoute {
     leaderRefused = false;
     if (availableLeaderLink != null && !skipsLeader) {
       availableLeaderLink.markServingOtherRange();
+      if (availableLeaderLink.isUnconfirmedSinceIdleTimeout()) {
+        verifyLeader(availableLeaderLink);
+      }
       return availableLeaderLink;
     }
     L link = null;
@@ -222,6 +226,24 @@ public final class RangeRoute {
 
   void markDeleted() {
     deleted = true;
+  }
+
+  /**
+   * A broker that was removed while this client had no connection to it sends no redirect. The
+   * lookup runs beside the request, and ends the wait for a host that may be gone.
+   */
+  private void verifyLeader(BrokerLink leaderLink) {
+    if (verifyingLeader) {
+      return;
+    }
+    verifyingLeader = true;
+    int leaderId = route.getLeaderId();
+    topic.lookUpTopic(_ -> {
+      verifyingLeader = false;
+      if (route.getLeaderId() != leaderId && leaderLink.isUnconfirmedSinceIdleTimeout()) {
+        leaderLink.disconnect();
+      }
+    });
   }
 
   private boolean isLookupNeeded(Failure failure) {

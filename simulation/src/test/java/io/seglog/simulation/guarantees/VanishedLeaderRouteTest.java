@@ -5,17 +5,23 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A producer was idle while its range's leader was decommissioned and its host switched off. */
 class VanishedLeaderRouteTest {
-  @Test
-  void appendsWithoutPauseAfterDecommission() {
+  /** A producer closes its connection after 120 idle seconds. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 125})
+  void appendsWithoutPauseAfterDecommission(int idleSeconds) {
     var fixture = new ClusterFixture(6, settings -> settings);
     fixture.appendRecords(1);
     SimulatedBroker leader = fixture.listActiveReplicas().getFirst();
+    fixture.runSeconds(idleSeconds);
     fixture.decommissionBroker(leader);
     fixture.simulator.getNetwork().isolateHost(leader.getMachine().getHostName());
+    // The client's broker for lookups may be the removed one too. This leaves the producer's route.
+    fixture.getHealth();
 
     long startNanos = fixture.simulator.getNanoTime();
     fixture.appendRecords(1);
