@@ -5,6 +5,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerTable;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -29,6 +30,12 @@ final class RangeMaintainer {
   private static final int IDLE_REFRESH_SECONDS = 15;
   private static final int ACTIVE_REFRESH_SECONDS = 120;
 
+  /**
+   * A broker that hears no gossip may get no notice either, while its own calls and its clients
+   * work. The shards then give its idle ranges to others, which the readers must learn.
+   */
+  private static final int SILENT_REFRESH_SECONDS = 2;
+
   /** The part of a range's state that only this class uses. */
   static final class Visit {
     private final LedRange range;
@@ -42,6 +49,8 @@ final class RangeMaintainer {
 
     /** Whether the read of a change that the shard has announced failed. */
     private boolean changeUnread;
+
+    private boolean polling;
 
     Visit(LedRange range) {
       this.range = range;
@@ -63,6 +72,7 @@ final class RangeMaintainer {
   private final NavigableMap<Long, Deque<ScheduledVisit>> visitsByTick = new TreeMap<>();
 
   private long twoCopyBytes;
+  private boolean areAllPeersSilent;
 
   RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
     this.context = context;
@@ -113,7 +123,12 @@ final class RangeMaintainer {
     }
   }
 
-  void onTick() {
+  void onTick(Collection<LedRange> loadedRanges) {
+    boolean wereAllPeersSilent = areAllPeersSilent;
+    areAllPeersSilent = context.getLoop().membership().areAllPeersSilent();
+    if (areAllPeersSilent && !wereAllPeersSilent) {
+      loadedRanges.stream().filter(this::mustPollShard).forEach(LedRange::requestVisitIfQuiet);
+    }
     for (int count = 0;
         count < MAX_VISITS_PER_TICK
             && !visitsByTick.isEmpty()
@@ -150,7 +165,7 @@ final class RangeMaintainer {
     setTwoCopyBytes(visit, segment == null ? 0 : segment.getTwoCopyBytes());
     boolean quiet =
         range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() && visit.twoCopyBytes == 0;
-    long delaySeconds = quiet ? QUIET_VISIT_SECONDS : 1;
+    long delaySeconds = quiet && !mustPollShard(range) ? QUIET_VISIT_SECONDS : 1;
     if (segment != null) {
       long dueNanos = segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos();
       long remainingNanos = dueNanos - context.getNanoTime();
@@ -162,7 +177,23 @@ final class RangeMaintainer {
     }
     visit.quiet = delaySeconds > 1;
     scheduleVisit(visit, delaySeconds * Ticker.TICKS_PER_SECOND);
-    refreshIfDue(visit);
+    if (!mustPollShard(range)) {
+      refreshIfDue(visit);
+    } else if (!visit.polling && range.getSecondsSinceShardRead() >= SILENT_REFRESH_SECONDS) {
+      visit.polling = true;
+      range.refreshState(result -> {
+        visit.polling = false;
+        if (result.isFailure() && mustPollShard(range)) {
+          range.failReaders(
+              Failures.create(
+                  ErrorCode.RANGE_UNAVAILABLE, "the leader reaches neither its peers nor the shard"));
+        }
+      });
+    }
+  }
+
+  private boolean mustPollShard(LedRange range) {
+    return areAllPeersSilent && range.getPhase() == LedRange.Phase.IDLE;
   }
 
   private void setTwoCopyBytes(Visit visit, long sizeBytes) {

@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
   private final RandomGenerator random;
   private final Map<String, SimulatedMachine> machinesByHost = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
+  private final Set<Link> firewalledLinks = new HashSet<>();
   private final Set<String> hostsDroppingSyn = new HashSet<>();
   private final CRC32C checksum = new CRC32C();
   private LatencyRange latency = new LatencyRange(50_000, 300_000);
@@ -65,6 +66,14 @@ public final class SimulatedNetwork {
     blockedLinks.remove(new Link(sourceHost, destinationHost));
   }
 
+  /**
+   * Drops what {@code sourceHost} sends to the listening ports of {@code destinationHost}. The
+   * connections that the latter opens still work in both directions.
+   */
+  public void blockListeningPorts(String sourceHost, String destinationHost) {
+    firewalledLinks.add(new Link(sourceHost, destinationHost));
+  }
+
   /** Blocks both directions between each host of one side and each other host of the other. */
   public void partitionHosts(Collection<String> firstSide, Collection<String> secondSide) {
     for (String first : firstSide) {
@@ -94,6 +103,7 @@ public final class SimulatedNetwork {
   /** Unblocks every link. */
   public void healPartitions() {
     blockedLinks.clear();
+    firewalledLinks.clear();
   }
 
   /** Resets each connection of a host with {@code probability}. Frames in transit are lost. */
@@ -147,6 +157,12 @@ public final class SimulatedNetwork {
             || !blockedLinks.contains(new Link(source.getHostName(), destination.getHostName())));
   }
 
+  boolean isListeningPortReachable(SimulatedMachine source, SimulatedMachine destination) {
+    return isReachable(source, destination)
+        && (firewalledLinks.isEmpty()
+            || !firewalledLinks.contains(new Link(source.getHostName(), destination.getHostName())));
+  }
+
   long drawLatencyNanos(SimulatedMachine source, SimulatedMachine destination) {
     long latencyNanos = latency.drawNanos(random);
     return source.equals(destination)
@@ -163,7 +179,7 @@ public final class SimulatedNetwork {
   void sendDatagram(SimulatedMachine source, int sourcePort, Address address, byte[] payload) {
     SimulatedMachine destination = findMachine(address.host());
     if (destination == null
-        || !isReachable(source, destination)
+        || !isListeningPortReachable(source, destination)
         || random.nextDouble() < lossProbability
         || drawLoss(source, destination)) {
       return;

@@ -34,7 +34,7 @@ final class TcpHandshake {
     SimulatedMachine server = network.findMachine(address.host());
     if (server != null
         && !network.isSynDropped(address.host())
-        && network.isReachable(client, server)
+        && network.isListeningPortReachable(client, server)
         && network.isReachable(server, client)) {
       long roundTripNanos = 2 * network.drawLatencyNanos(client, server);
       if (elapsedMillis + TimeUnit.NANOSECONDS.toMillis(roundTripNanos)
@@ -60,8 +60,8 @@ final class TcpHandshake {
           new SimulatedConnection(
               listener.eventLoop(), new Address(client.getHostName(), port), null);
       listener.eventLoop().addNetworkEvent(() -> accepted.attachHandler(listener.acceptor()));
-      var requests = new TcpStream(simulator, connection, accepted);
-      var responses = new TcpStream(simulator, accepted, connection);
+      var requests = new TcpStream(simulator, connection, accepted, /* towardListener= */ true);
+      var responses = new TcpStream(simulator, accepted, connection, /* towardListener= */ false);
       connection.attachStreams(requests, responses);
       accepted.attachStreams(responses, requests);
     }

@@ -21,6 +21,7 @@ final class TcpStream {
   private final SimulatedNetwork network;
   private final SimulatedConnection sender;
   private final SimulatedConnection receiver;
+  private final boolean towardListener;
   private final Queue<Packet> packetsInTransit = new ArrayDeque<>(2);
   private final Queue<byte[]> receivedFrames = new ArrayDeque<>(2);
   private long unreadBytes;
@@ -29,7 +30,8 @@ final class TcpStream {
   private boolean senderPoweredOff;
   private boolean ended;
 
-  TcpStream(Simulator simulator, SimulatedConnection sender, SimulatedConnection receiver) {
+  TcpStream(Simulator simulator, SimulatedConnection sender, SimulatedConnection receiver, boolean towardListener) {
+    this.towardListener = towardListener;
     this.simulator = simulator;
     this.sender = sender;
     this.receiver = receiver;
@@ -116,7 +118,7 @@ final class TcpStream {
 
   private void handleArrival() {
     arrivalScheduled = false;
-    boolean reachable = network.isReachable(sender.getMachine(), receiver.getMachine());
+    boolean reachable = towardListener ? network.isListeningPortReachable(sender.getMachine(), receiver.getMachine()) : network.isReachable(sender.getMachine(), receiver.getMachine());
     if (reachable && !receiver.isClosed()) {
       receivePackets();
     } else if (senderPoweredOff
