@@ -17,15 +17,28 @@ final class ObserverHistory {
   /** A permanently longer route becomes the distance at this rate per measurement. */
   private static final long DISTANCE_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
-  /** One measurement. Delays exclude the network distance. */
-  record Sample(long delayNanos, long writeWaitNanos, long referenceNanos, boolean unconnectable) {
+  /**
+   * One measurement. Delays exclude the network distance, and {@code referenceNanos} is the longer
+   * one of the reference broker and the observer.
+   */
+  record Sample(long delayNanos, long writeWaitNanos, long referenceNanos, long observerNanos, boolean unconnectable) {
     boolean isSlow() {
       return exceedsReference(delayNanos, referenceNanos);
+    }
+
+    /** Returns whether only the reference broker's delay keeps this sample from being slow. */
+    boolean isMaskedByReference() {
+      return !isSlow() && exceedsReference(delayNanos, observerNanos);
     }
   }
 
   private final Deque<Sample> samples = new ArrayDeque<>();
   private long distanceNanos = ProbeSeries.TIMEOUT_NANOS;
+
+  /** Counts the replacements of the reference broker. */
+  private int referenceIndex;
+
+  private int maskedCountOfSeries;
 
   /**
    * Converts a measurement, and updates the distance. With {@code isEquallyDistant}, the distance
@@ -45,10 +58,15 @@ final class ObserverHistory {
         Math.max(
             reference.getDelayNanos() - reference.getDistanceNanos(),
             measurement.getObserver().getDelayNanos()),
+        measurement.getObserver().getDelayNanos(),
         subject.getUnconnectable());
   }
 
   void addSample(Sample sample) {
+    if (sample.isMaskedByReference()) {
+      referenceIndex++;
+      maskedCountOfSeries++;
+    }
     samples.addLast(sample);
     if (samples.size() > SAMPLE_COUNT) {
       samples.removeFirst();
@@ -57,6 +75,12 @@ final class ObserverHistory {
 
   void clearSamples() {
     samples.clear();
+    maskedCountOfSeries = 0;
+  }
+
+  /** Two slow brokers would otherwise stay each other's reference, and neither be degraded. */
+  int getReferenceIndex() {
+    return referenceIndex;
   }
 
   /** Returns 0 until a probe has succeeded. */
@@ -80,8 +104,13 @@ final class ObserverHistory {
     return isFull() && samples.stream().allMatch(Sample::unconnectable);
   }
 
+  /** The first masked sample of a series is suspect, so that the next reference is tried at once. */
   boolean isLatestSampleSuspect() {
-    return !samples.isEmpty() && (samples.getLast().isSlow() || samples.getLast().unconnectable());
+    Sample latest = samples.peekLast();
+    return latest != null
+        && (latest.isSlow()
+            || latest.unconnectable()
+            || (latest.isMaskedByReference() && maskedCountOfSeries == 1));
   }
 
   boolean areReferencesSlowerThan(long delayNanos) {

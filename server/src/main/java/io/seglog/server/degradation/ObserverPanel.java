@@ -119,16 +119,24 @@ final class ObserverPanel {
                     peer -> Hashes.computeRendezvousScore(hash, peer.getBrokerId())));
   }
 
-  /** Prefers a broker that shares the local one's path from the observer, but not its rack. */
-  private Member selectReference(Member observer) {
+  /**
+   * Prefers a broker that shares the local one's path from the observer, but not its rack. {@code
+   * referenceIndex} is cyclic among the equally suitable ones.
+   */
+  private Member selectReference(Member observer, int referenceIndex) {
     String rack = membership.getLocalMember().info().getRack();
-    return streamCandidates(observer.getBrokerId() + 1)
-        .filter(peer -> peer.getBrokerId() != observer.getBrokerId())
-        .min(
-            Comparator.comparing(Member::isDegraded)
-                .thenComparing(peer -> !isInLocalDatacenter(peer))
-                .thenComparing(peer -> peer.info().getRack().equals(rack)))
-        .orElse(observer);
+    Comparator<Member> suitability =
+        Comparator.comparing(Member::isDegraded).thenComparing(peer -> !isInLocalDatacenter(peer));
+    List<Member> candidates =
+        streamCandidates(observer.getBrokerId() + 1)
+            .filter(peer -> peer.getBrokerId() != observer.getBrokerId())
+            .sorted(suitability.thenComparing(peer -> peer.info().getRack().equals(rack)))
+            .toList();
+    long suitableCount =
+        candidates.stream()
+            .filter(peer -> suitability.compare(peer, candidates.getFirst()) == 0)
+            .count();
+    return candidates.get(Math.floorMod(referenceIndex, (int) suitableCount));
   }
 
   private boolean isInLocalDatacenter(Member peer) {
@@ -137,11 +145,11 @@ final class ObserverPanel {
 
   /** A failed call is no evidence, because the observer may have failed or be cut off. */
   private void requestSample(Member observer, boolean singleProbe, Consumer<Boolean> callback) {
-    Member reference = selectReference(observer);
-    // Within one data center, and so without any configured, distances are unknown.
-    boolean isEquallyDistant = isInLocalDatacenter(reference) && !isInLocalDatacenter(observer);
     ObserverHistory history =
         historiesByObserverId.computeIfAbsent(observer.getBrokerId(), _ -> new ObserverHistory());
+    Member reference = selectReference(observer, history.getReferenceIndex());
+    // Within one data center, and so without any configured, distances are unknown.
+    boolean isEquallyDistant = isInLocalDatacenter(reference) && !isInLocalDatacenter(observer);
     rpc.call(
         Endpoint.ofControlLoop(observer.info()),
         DegradationMethods.MEASURE_BROKERS,

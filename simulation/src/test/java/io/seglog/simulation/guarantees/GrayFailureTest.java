@@ -19,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broker that is alive but slow loses its load and is named, and no other broker is. */
 class GrayFailureTest {
@@ -146,6 +148,54 @@ class GrayFailureTest {
     }
 
     assertThat(workload.fixture.sumCounter("degradations")).isZero();
+  }
+
+  /** Each can be the other's only reference, so the second verdict may wait for a screening. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void degradesTwoSlowBrokersOfOneDatacenter(int datacenterIndex) {
+    var workload = new Workload(9);
+    List<Integer> slowIds = List.of(datacenterIndex, datacenterIndex + 3);
+    slowIds.forEach(id -> Fault.DISK.injection.accept(workload.listBrokers().get(id)));
+    workload.runLoad(20);
+
+    assertThat(workload.listDegradedIds()).isEqualTo(slowIds);
+  }
+
+  @Test
+  void blamesNoBrokerForDatacenterOutageOrItsReturn() {
+    var workload = new Workload(9);
+    Map<Boolean, List<String>> hostsByIsCut =
+        workload.listBrokers().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    broker -> broker.getId() % 3 == 0,
+                    Collectors.mapping(
+                        broker -> broker.getMachine().getHostName(), Collectors.toList())));
+    workload.fixture.simulator.getNetwork().partitionHosts(hostsByIsCut.get(true), hostsByIsCut.get(false));
+    workload.runLoad(15);
+    workload.fixture.simulator.getNetwork().healPartitions();
+    for (int second = 0; second < 20; second++) {
+      workload.runLoad(1);
+      assertThat(workload.listBrokers().getFirst().findMembership().orElseThrow().listMembers())
+          .noneMatch(member -> member.load().getUnconnectable());
+    }
+
+    assertThat(workload.fixture.sumCounter("degradations")).isZero();
+  }
+
+  /** Without load, a narrow link looks normal. */
+  @Test
+  void returnsLoadToNarrowLinkAtGrowingIntervals() {
+    var workload = new Workload(6);
+    SimulatedBroker slowBroker = workload.findBusiestLeader();
+    Fault.NARROW_LINK.injection.accept(slowBroker);
+    workload.runLoad(200);
+
+    assertThat(ClusterFixture.getMetric(slowBroker, "degradations")).isBetween(1L, 3L);
+    assertThat(workload.fixture.sumCounter("degradations"))
+        .isEqualTo(ClusterFixture.getMetric(slowBroker, "degradations"));
+    assertThat(workload.fixture.appendFailures).isEmpty();
   }
 
   @Test
