@@ -32,6 +32,11 @@ public interface Membership {
     return member != null && member.isDegraded();
   }
 
+  default boolean isUnconnectable(int brokerId) {
+    Member member = findMember(brokerId);
+    return member != null && member.load().getUnconnectable();
+  }
+
   /** Returns an immutable list in broker id order, including the local and the dead members. */
   List<Member> listMembers();
 

@@ -58,6 +58,7 @@ public enum MessageType {
   REPORT_SLOW_LINK(103),
   MEASURE_BROKERS(104),
   PROBE_WRITE_PATH(105),
+  OPEN_REVERSE_CONNECTION(106),
 
   // The stored access policy.
   FETCH_ACCESS(107),

@@ -21,6 +21,7 @@ import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionLimiter;
 import io.seglog.runtime.network.Network;
 import io.seglog.runtime.rpc.PeerAuthenticator;
+import io.seglog.runtime.rpc.ReverseConnector;
 import io.seglog.runtime.rpc.RpcAcceptor;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.BrokerSecurity;
@@ -200,6 +201,10 @@ final class BrokerStartup {
             nodesByService,
             createAuthenticatorFactory(broker),
             limiter);
+    var reverseConnector =
+        new ReverseConnector(control.rpc(), control.membership()::isUnconnectable);
+    reverseConnector.serveRequests(acceptor);
+    nodesByService.forEach(node -> node.setReverseConnector(reverseConnector));
     Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
     try {
       // Unlike controlEnvironment, the loop's own environment has TLS if security is on.

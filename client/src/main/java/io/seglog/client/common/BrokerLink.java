@@ -284,10 +284,15 @@ public class BrokerLink {
 
   private void scheduleIdleTimeout(long timeoutNanos) {
     timer.cancel();
-    timer = environment.eventLoop().schedule(timeoutNanos, () -> {
-      disconnect();
-      closedWhileIdle = true;
-    });
+    timer =
+        environment
+            .eventLoop()
+            .schedule(
+                timeoutNanos,
+                () -> {
+                  disconnect();
+                  closedWhileIdle = true;
+                });
   }
 
   private void countSilentTick(RpcChannel openChannel) {

@@ -2,13 +2,9 @@ package io.seglog.metadata.hosting;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
-import io.seglog.metadata.hosting.placement.ShardPlacement;
-import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
-import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.ShardMessage;
 import io.seglog.protocol.message.raft.ShardMessageBatch;
@@ -26,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the messages of all groups to each peer in one frame, and drops those that it cannot send.
  * Backpressure on requests must not delay a heartbeat, so its connections carry requests only while
- * the peer accepts no new connection. Such a peer gets its messages on its own connection.
+ * the peer accepts no new connection.
  */
 final class PeerTransport {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -39,8 +35,6 @@ final class PeerTransport {
 
   /** Reconnecting after this silence avoids the retransmission backoff of a partitioned socket. */
   private static final int MAX_SILENT_TICKS = 30;
-
-  private static final Hello NO_HELLO = Hello.getDefaultInstance();
 
   private final RpcNode rpcNode;
   private final Membership membership;
@@ -67,19 +61,11 @@ final class PeerTransport {
     flushTask.requestRun();
   }
 
-  /** Returns the sender of a received {@code batch}, and records that it is active. */
-  MemberId identifySender(RpcChannel channel, ShardMessageBatch batch) {
-    BrokerIdentity opener = channel.getPeerBroker();
-    MemberId sender = opener == null ? batch.getSender() : ShardPlacement.toMemberId(opener);
-    if (opener == null && !(batch.hasSender() && channel.getPeerHello().equals(NO_HELLO))) {
-      throw new MalformedDataException("shard messages need a connection between two brokers");
+  void onFrameReceived(int brokerId) {
+    PeerLink link = linksByBroker.get(brokerId);
+    if (link != null) {
+      link.onPeerActivity();
     }
-    PeerLink link = linksByBroker.computeIfAbsent(sender.getBrokerId(), PeerLink::new);
-    link.onPeerActivity();
-    if (opener != null) {
-      link.inboundChannel = channel;
-    }
-    return sender;
   }
 
   void onTick() {
@@ -91,9 +77,6 @@ final class PeerTransport {
     private final List<ShardMessage> batch = new ArrayList<>();
     private int batchBytes;
     private @Nullable RpcChannel channel;
-
-    /** The connection that the peer has opened, and last sent on. */
-    private @Nullable RpcChannel inboundChannel;
 
     /** The member as it was when {@code channel} was opened. */
     private @Nullable Member connectedPeer;
@@ -121,14 +104,10 @@ final class PeerTransport {
       if (channel == null && reconnectDelayTicks == 0) {
         openChannel();
       }
-      ShardMessageBatch.Builder frame = ShardMessageBatch.newBuilder().addAllMessages(batch);
-      RpcChannel selectedChannel = channel;
-      if (inboundChannel != null && inboundChannel.isOpen() && isPeerUnconnectable()) {
-        selectedChannel = inboundChannel;
-        frame.setSender(ShardPlacement.toMemberId(membership.getLocalMember().identity()));
-      }
-      if (selectedChannel != null && selectedChannel.getUnsentBytes() < MAX_UNSENT_BYTES) {
-        selectedChannel.sendMessage(MessageType.SHARD_MESSAGES, frame.build());
+      if (channel != null && channel.getUnsentBytes() < MAX_UNSENT_BYTES) {
+        channel.sendMessage(
+            MessageType.SHARD_MESSAGES,
+            ShardMessageBatch.newBuilder().addAllMessages(batch).build());
       }
       batch.clear();
       batchBytes = 0;
@@ -155,11 +134,6 @@ final class PeerTransport {
         channel.close();
       }
       return false;
-    }
-
-    private boolean isPeerUnconnectable() {
-      Member peer = membership.findMember(brokerId);
-      return peer != null && peer.load().getUnconnectable();
     }
 
     private boolean hasPeerChanged() {

@@ -7,6 +7,8 @@ import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.Frames;
+import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.raft.ClusterPlan;
 import io.seglog.protocol.message.raft.Configuration;
@@ -182,9 +184,14 @@ final class ReplicaTable implements RaftStore.Owner {
   }
 
   void handleFrame(RpcChannel channel, ByteBuf payload) {
+    BrokerIdentity peer = channel.getPeerBroker();
+    if (peer == null) {
+      throw new MalformedDataException("shard messages need a connection that a broker opened");
+    }
     ShardMessageBatch batch = Frames.readMessage(payload, ShardMessageBatch.parser());
-    MemberId sender = context.transport().identifySender(channel, batch);
-    witness.setBrokerStopped(sender.getBrokerId(), false);
+    context.transport().onFrameReceived(peer.getBrokerId());
+    witness.setBrokerStopped(peer.getBrokerId(), false);
+    MemberId sender = ShardPlacement.toMemberId(peer);
     for (ShardMessage message : batch.getMessagesList()) {
       if (message.getReceiverStorageId() == context.localId().getStorageId()
           && !context.store().hasFailed()) {

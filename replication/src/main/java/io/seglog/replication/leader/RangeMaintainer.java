@@ -186,7 +186,8 @@ final class RangeMaintainer {
         if (result.isFailure() && mustPollShard(range)) {
           range.failReaders(
               Failures.create(
-                  ErrorCode.RANGE_UNAVAILABLE, "the leader reaches neither its peers nor the shard"));
+                  ErrorCode.RANGE_UNAVAILABLE,
+                  "the leader reaches neither its peers nor the shard"));
         }
       });
     }

@@ -1,5 +1,7 @@
 package io.seglog.runtime.rpc;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
@@ -33,6 +35,7 @@ public final class RpcAcceptor {
   private final List<RpcNode> nodesByService;
   private final Function<Connection, PeerAuthenticator> authenticatorFactory;
   private final ConnectionLimiter limiter;
+  private @Nullable ReverseConnector reverseConnector;
 
   /** Creates an acceptor without authentication or limits, for a listener on {@code eventLoop}. */
   public RpcAcceptor(EventLoop eventLoop, String clusterId, List<RpcNode> nodesByService) {
@@ -59,8 +62,17 @@ public final class RpcAcceptor {
   }
 
   public ConnectionHandler acceptConnection(Connection connection) {
-    connection.setMaxFrameBytes(MAX_HANDSHAKE_FRAME_BYTES);
-    return new Handshake(connection);
+    return new Handshake(_ -> connection, () -> {});
+  }
+
+  void setReverseConnector(ReverseConnector reverseConnector) {
+    this.reverseConnector = reverseConnector;
+  }
+
+  /** Opens a connection, sends {@code hello}, and then treats it as an accepted one. */
+  void acceptReverseConnection(
+      Function<ConnectionHandler, Connection> connector, Hello hello, Runnable endListener) {
+    new Handshake(connector, endListener).sendFrame(Frames.KIND_ONE_WAY, MessageType.HELLO, hello);
   }
 
   private int getLocalBrokerId() {
@@ -70,10 +82,13 @@ public final class RpcAcceptor {
   private final class Handshake implements ConnectionHandler {
     private final Connection connection;
     private final Cancellable timer;
+    private final Runnable endListener;
     private @Nullable PeerAuthenticator authenticator;
 
-    Handshake(Connection connection) {
-      this.connection = connection;
+    Handshake(Function<ConnectionHandler, Connection> connector, Runnable endListener) {
+      this.endListener = endListener;
+      connection = connector.apply(this);
+      connection.setMaxFrameBytes(MAX_HANDSHAKE_FRAME_BYTES);
       timer = eventLoop.schedule(HANDSHAKE_TIMEOUT_NANOS, connection::close);
       limiter.beginHandshake(connection);
     }
@@ -108,6 +123,7 @@ public final class RpcAcceptor {
     private void endHandshake() {
       timer.cancel();
       limiter.endHandshake(connection);
+      endListener.run();
     }
 
     private void handleHello(PeerAuthenticator peer, Hello hello) {
@@ -132,6 +148,9 @@ public final class RpcAcceptor {
         refuseConnection(
             ErrorCode.UNREACHABLE,
             "service=%d is outside [0, %d)".formatted(hello.getService(), nodesByService.size()));
+      } else if (hello.hasReverseToken()
+          && (reverseConnector == null || !reverseConnector.isAwaited(hello))) {
+        refuseConnection(ErrorCode.UNREACHABLE, "no channel waits for this reverse connection");
       } else {
         admitPeer(peer, hello);
       }
@@ -159,8 +178,12 @@ public final class RpcAcceptor {
 
     private void openChannel(Hello hello, Consumer<RpcChannel> initializer) {
       endHandshake();
-      RpcNode node = nodesByService.get(hello.getService());
       connection.setMaxFrameBytes(Frames.MAX_SIZE_BYTES);
+      if (hello.hasReverseToken()) {
+        requireNonNull(reverseConnector).attachConnection(hello, connection, initializer);
+        return;
+      }
+      RpcNode node = nodesByService.get(hello.getService());
       connection.transferTo(
           node.getEnvironment().eventLoop(),
           moved -> {

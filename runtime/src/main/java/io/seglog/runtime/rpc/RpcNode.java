@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The handlers and channels of one client, control loop or data loop. */
@@ -56,6 +57,7 @@ public final class RpcNode {
   private final Map<Endpoint, FallbackChannel> fallbackChannels = new LinkedHashMap<>();
   private final Set<RpcChannel> openChannels = new LinkedHashSet<>();
   private BiConsumer<MessageType, RpcCall<?, ?>> clientCallObserver = (_, _) -> {};
+  private volatile @Nullable ReverseConnector reverseConnector;
   private MemoryBudget requestMemory = new MemoryBudget(Long.MAX_VALUE);
 
   /** Creates a node that introduces itself with {@code localHello}, which is empty for a client. */
@@ -99,6 +101,11 @@ public final class RpcNode {
   /** Counts the unanswered requests of clients toward {@code requestMemory}. */
   public void setRequestMemory(MemoryBudget requestMemory) {
     this.requestMemory = requestMemory;
+  }
+
+  /** Makes {@link #openChannel} reach unconnectable brokers. May be called on any thread. */
+  public void setReverseConnector(ReverseConnector reverseConnector) {
+    this.reverseConnector = reverseConnector;
   }
 
   public Initialization getInitialization() {
@@ -196,14 +203,14 @@ public final class RpcNode {
     }
   }
 
-  /** Makes one call on its own channel, for destinations that rarely repeat. */
+  /** Makes one call on its own direct channel, for destinations that rarely repeat. */
   public <Q extends MessageLite, R extends MessageLite> void callOnNewChannel(
       Endpoint endpoint,
       RpcMethod<Q, R> method,
       Q request,
       long timeoutNanos,
       Consumer<Result<R>> callback) {
-    RpcChannel channel = openChannel(endpoint);
+    RpcChannel channel = openDirectChannel(endpoint);
     channel.call(
         method,
         request,
@@ -242,17 +249,15 @@ public final class RpcNode {
 
   /** Opens a channel that the caller owns and must close. */
   public RpcChannel openChannel(Endpoint endpoint) {
-    var channel =
-        new RpcChannel(this, null, handler -> connector.apply(endpoint.address(), handler));
-    Hello.Builder hello = localHello.toBuilder().setService(endpoint.service());
-    if (isBroker() && endpoint.brokerId() != Endpoint.ANY_BROKER) {
-      hello.setReceiverId(endpoint.brokerId());
-    }
-    channel.sendHello(
-        isBroker()
-            ? PeerProtocol.encodeHello(hello.setPlanHash(initialization.getPlanHash()).build())
-            : hello.build());
-    return trackChannel(channel);
+    ReverseConnector reverse = reverseConnector;
+    return reverse != null && reverse.isNeeded(endpoint)
+        ? startChannel(reverse.createChannel(this, endpoint, createConnector(endpoint)), endpoint)
+        : openDirectChannel(endpoint);
+  }
+
+  /** As {@link #openChannel}, but the channel fails if the peer accepts no new connection. */
+  public RpcChannel openDirectChannel(Endpoint endpoint) {
+    return startChannel(new RpcChannel(this, null, createConnector(endpoint)), endpoint);
   }
 
   /** Closes every open channel, which fails its pending calls. */
@@ -272,6 +277,29 @@ public final class RpcNode {
 
   int getBrokerId() {
     return localHello.getBroker().getBrokerId();
+  }
+
+  Function<ConnectionHandler, Connection> createConnector(Endpoint endpoint) {
+    return handler -> connector.apply(endpoint.address(), handler);
+  }
+
+  Hello createHello(Endpoint endpoint) {
+    Hello.Builder hello = localHello.toBuilder().setService(endpoint.service());
+    if (isBroker() && endpoint.brokerId() != Endpoint.ANY_BROKER) {
+      hello.setReceiverId(endpoint.brokerId());
+    }
+    return isBroker()
+        ? PeerProtocol.encodeHello(hello.setPlanHash(initialization.getPlanHash()).build())
+        : hello.build();
+  }
+
+  /** Returns the oldest channel that {@code brokerId} has opened. Newer ones may serve one call. */
+  @Nullable RpcChannel findAcceptedChannel(int brokerId) {
+    return openChannels.stream()
+        .filter(channel -> channel.isOpen() && channel.getPeerHello().hasBroker())
+        .filter(channel -> channel.getPeerHello().getBroker().getBrokerId() == brokerId)
+        .findFirst()
+        .orElse(null);
   }
 
   RpcChannel trackChannel(RpcChannel channel) {
@@ -302,6 +330,11 @@ public final class RpcNode {
     if (handlers.putIfAbsent(type, handler) != null) {
       throw new IllegalStateException("type=" + type + " already has a handler");
     }
+  }
+
+  private RpcChannel startChannel(RpcChannel channel, Endpoint endpoint) {
+    channel.sendHello(createHello(endpoint));
+    return trackChannel(channel);
   }
 
   private void closeExcessChannels(int maxCount) {

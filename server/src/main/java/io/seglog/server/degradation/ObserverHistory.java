@@ -21,7 +21,12 @@ final class ObserverHistory {
    * One measurement. Delays exclude the network distance, and {@code referenceNanos} is the longer
    * one of the reference broker and the observer.
    */
-  record Sample(long delayNanos, long writeWaitNanos, long referenceNanos, long observerNanos, boolean unconnectable) {
+  record Sample(
+      long delayNanos,
+      long writeWaitNanos,
+      long referenceNanos,
+      long observerNanos,
+      boolean unconnectable) {
     boolean isSlow() {
       return exceedsReference(delayNanos, referenceNanos);
     }
@@ -104,7 +109,9 @@ final class ObserverHistory {
     return isFull() && samples.stream().allMatch(Sample::unconnectable);
   }
 
-  /** The first masked sample of a series is suspect, so that the next reference is tried at once. */
+  /**
+   * The first masked sample of a series is suspect, so that the next reference is tried at once.
+   */
   boolean isLatestSampleSuspect() {
     Sample latest = samples.peekLast();
     return latest != null

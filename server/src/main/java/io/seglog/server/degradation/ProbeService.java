@@ -109,7 +109,7 @@ final class ProbeService {
 
   /** The series uses a new connection, whose setup it does not time. */
   private void measurePeer(Member peer, long durationNanos, Consumer<ProbeSummary> callback) {
-    var channel = rpc.openChannel(Endpoint.ofControlLoop(peer.info()));
+    var channel = rpc.openDirectChannel(Endpoint.ofControlLoop(peer.info()));
     Consumer<ProbeSummary> completion =
         summary -> {
           channel.close();

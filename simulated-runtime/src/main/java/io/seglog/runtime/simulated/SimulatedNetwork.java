@@ -160,7 +160,8 @@ public final class SimulatedNetwork {
   boolean isListeningPortReachable(SimulatedMachine source, SimulatedMachine destination) {
     return isReachable(source, destination)
         && (firewalledLinks.isEmpty()
-            || !firewalledLinks.contains(new Link(source.getHostName(), destination.getHostName())));
+            || !firewalledLinks.contains(
+                new Link(source.getHostName(), destination.getHostName())));
   }
 
   long drawLatencyNanos(SimulatedMachine source, SimulatedMachine destination) {

@@ -30,7 +30,11 @@ final class TcpStream {
   private boolean senderPoweredOff;
   private boolean ended;
 
-  TcpStream(Simulator simulator, SimulatedConnection sender, SimulatedConnection receiver, boolean towardListener) {
+  TcpStream(
+      Simulator simulator,
+      SimulatedConnection sender,
+      SimulatedConnection receiver,
+      boolean towardListener) {
     this.towardListener = towardListener;
     this.simulator = simulator;
     this.sender = sender;
@@ -118,7 +122,10 @@ final class TcpStream {
 
   private void handleArrival() {
     arrivalScheduled = false;
-    boolean reachable = towardListener ? network.isListeningPortReachable(sender.getMachine(), receiver.getMachine()) : network.isReachable(sender.getMachine(), receiver.getMachine());
+    boolean reachable =
+        towardListener
+            ? network.isListeningPortReachable(sender.getMachine(), receiver.getMachine())
+            : network.isReachable(sender.getMachine(), receiver.getMachine());
     if (reachable && !receiver.isClosed()) {
       receivePackets();
     } else if (senderPoweredOff

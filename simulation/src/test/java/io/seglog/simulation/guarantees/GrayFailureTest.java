@@ -172,7 +172,11 @@ class GrayFailureTest {
                     broker -> broker.getId() % 3 == 0,
                     Collectors.mapping(
                         broker -> broker.getMachine().getHostName(), Collectors.toList())));
-    workload.fixture.simulator.getNetwork().partitionHosts(hostsByIsCut.get(true), hostsByIsCut.get(false));
+    workload
+        .fixture
+        .simulator
+        .getNetwork()
+        .partitionHosts(hostsByIsCut.get(true), hostsByIsCut.get(false));
     workload.runLoad(15);
     workload.fixture.simulator.getNetwork().healPartitions();
     for (int second = 0; second < 20; second++) {

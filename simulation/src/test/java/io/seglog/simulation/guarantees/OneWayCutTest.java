@@ -13,9 +13,9 @@ import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
 import io.seglog.protocol.RangeId;
-import io.seglog.protocol.record.RecordCursor;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.record.RecordCursor;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -101,7 +101,8 @@ class OneWayCutTest implements RecordHandler, SendCallback {
 
   private void sendRecords(int seconds, boolean includesOddTopics) {
     for (int second = 0; second < seconds; second++) {
-      byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(fixture.simulator.getNanoTime()).array();
+      byte[] value =
+          ByteBuffer.allocate(Long.BYTES).putLong(fixture.simulator.getNanoTime()).array();
       for (int topicIndex = 0; topicIndex < TOPIC_COUNT; topicIndex += includesOddTopics ? 1 : 2) {
         for (int rangeIndex = 0; rangeIndex < RANGE_COUNT; rangeIndex++) {
           sentCount++;

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** New connections to one broker time out, while its open connections and gossip continue. */
 class UnconnectableBrokerTest {
@@ -140,9 +139,6 @@ class UnconnectableBrokerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the other survivor cannot open a link to the unconnectable broker",
-      withExceptions = AssertionError.class)
   void recoversRangeOfCrashedLeaderWhileThirdBrokerIsUnconnectable() {
     var fixture = createProbingCluster();
     fixture.appendRecords(1);
