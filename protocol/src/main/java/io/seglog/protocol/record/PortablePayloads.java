@@ -38,7 +38,7 @@ final class PortablePayloads {
     }
     OptionalLong declaredBytes = ZstdFrames.findContentSize(payload);
     InputStream content =
-        ZstdFrames.hasSmallWindow(payload, declaredBytes)
+        ZstdFrames.suitsPooledDecoder(payload, declaredBytes)
             ? PooledZstdStream.openDecompressor(payload)
             : compression.openDecompressor(payload, /* isStrict= */ true);
     return declaredBytes.isEmpty()
@@ -194,15 +194,18 @@ final class PortablePayloads {
           Zstd.getFrameContentSize(ByteBufUtil.getBytes(frame, frame.readerIndex(), headerBytes)));
     }
 
-    /** Requires a whole frame, and the result of {@link #findContentSize}. */
-    static boolean hasSmallWindow(ByteBuf frame, OptionalLong contentBytes) {
+    /**
+     * A reused decoder keeps its buffer, so it would accept a match beyond a smaller window, which
+     * consumers refuse. Requires a whole frame, and the result of {@link #findContentSize}.
+     */
+    static boolean suitsPooledDecoder(ByteBuf frame, OptionalLong contentBytes) {
       int startIndex = frame.readerIndex();
       if ((frame.getByte(startIndex + DESCRIPTOR_INDEX) & SINGLE_SEGMENT_FLAG) != 0) {
         return Long.compareUnsigned(contentBytes.orElseThrow(), PooledZstdStream.MAX_WINDOW_BYTES)
             <= 0;
       }
       int maxExponent = Integer.numberOfTrailingZeros(PooledZstdStream.MAX_WINDOW_BYTES);
-      return frame.getUnsignedByte(startIndex + WINDOW_INDEX) <= (maxExponent - 10) << 3;
+      return frame.getUnsignedByte(startIndex + WINDOW_INDEX) == (maxExponent - 10) << 3;
     }
 
     /** Every fetch checks the frames of its batches, so this avoids a copy if it can. */
