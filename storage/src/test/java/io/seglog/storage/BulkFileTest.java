@@ -1,5 +1,6 @@
 package io.seglog.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.runtime.disk.Disk.OpenOption;
@@ -7,6 +8,7 @@ import io.seglog.runtime.simulated.UnsyncedDataPolicy;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -120,6 +122,47 @@ final class BulkFileTest {
     assertThat(fixture.getMetric("recycled_files")).isEqualTo(3);
     fixture.restartAfterPowerLoss();
     assertContents(3 * ROUNDS_PER_FILE + 1, true);
+  }
+
+  @Test
+  void freesStaleEndOfRecycledFileThatEndsEarly() {
+    appendRounds(4 * ROUNDS_PER_FILE, false);
+    fixture.store.listSegments().forEach(fixture.store::deleteSegment);
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+    appendRounds(ROUNDS_PER_FILE + 1, false);
+    assertThat(fixture.getMetric("recycled_files")).isOne();
+    fixture.disk.limitFreeBytes(30L * FILE_BYTES);
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+
+    // Low space ends the recycled file after its first unit, and a later checkpoint covers it.
+    appendRounds(ROUNDS_PER_FILE, false);
+    fixture.simulator.runFor(Duration.ofMinutes(2));
+
+    long liveBytes = 2 * fixture.getSegment(0).getSizeBytes();
+    assertThat(fixture.disk.getUsedBytes()).isLessThan(liveBytes + FILE_BYTES);
+    assertContents(2 * ROUNDS_PER_FILE + 1, false);
+  }
+
+  @Test
+  void losesOnlyDamagedBatchOfChunkInSupplement() throws IOException {
+    appendRounds(ROUNDS_PER_FILE, true);
+    fixture.simulator.runFor(Duration.ofSeconds(1));
+    byte[] batch = fixture.readBatches(fixture.getSegment(SMALL_INDEX), 5, 6, 1).getValue();
+    appendRounds(3 * ROUNDS_PER_FILE, true);
+    fixture.closeStore();
+    String path = fixture.listFiles(".log").getFirst();
+    byte[] contents = fixture.readFiles().get(path);
+    int copyIndex = new String(contents, ISO_8859_1).lastIndexOf(new String(batch, ISO_8859_1));
+    contents[copyIndex + batch.length / 2] ^= 1;
+    fixture.writeFile(path, contents);
+    fixture.openStore();
+
+    StoredSegment segment = fixture.getSegment(SMALL_INDEX);
+    assertThat(
+            LongStream.range(0, segment.getEndOffset())
+                .filter(offset -> fixture.readBatches(segment, offset, offset + 1, 1).isFailure()))
+        .containsExactly(5L);
+    fixture.assertContents(0, 4 * ROUNDS_PER_FILE);
   }
 
   @Test

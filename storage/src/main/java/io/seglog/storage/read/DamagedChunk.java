@@ -16,9 +16,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the intact batches in a chunk of a pack file that fails its checksum. A batch's own
+ * Finds the intact batches in a chunk of a final file that fails its checksum. A batch's own
  * checksum omits its offset, length and epoch, so those must agree with the index and its
- * neighbors. That is no proof in a log file, which can hold other segments' stale batches.
+ * neighbors. That is no proof in another log file, whose torn write or copy can hold other
+ * segments' stale batches.
  */
 record DamagedChunk(
     DataFile file, int position, int payloadBytes, long baseOffset, long endOffset) {

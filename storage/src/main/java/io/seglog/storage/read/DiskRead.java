@@ -57,6 +57,7 @@ final class DiskRead {
   private final boolean shared;
   private final ReadBufferPool buffers;
   private final int maxRegionBytes;
+  private final long firstOriginalLogNumber;
   private final List<Source> sources = new ArrayList<>();
   private final List<ChunkReader> readers = new ArrayList<>();
   private final Map<DataFile, ChunkReader.CacheState> cacheStates = new HashMap<>();
@@ -85,6 +86,7 @@ final class DiskRead {
     shared = request.shared();
     this.context = context;
     indexes = files.indexes;
+    firstOriginalLogNumber = files.firstRecyclableNumber;
     segmentNumber = request.replica().number;
     epoch = request.replica().segmentId.epoch();
     offset = request.offset();
@@ -203,7 +205,7 @@ final class DiskRead {
         : batches.retainedSlice();
   }
 
-  /** A pack file merges small batches, so the damage on each replica can be in the same chunk. */
+  /** Sorting merges small batches, so the damage on each replica can be in the same chunk. */
   private Outcome salvageBatches(DamagedChunk chunk) throws IOException {
     ByteBuf batches = Unpooled.buffer();
     long readOffset = offset;
@@ -299,7 +301,7 @@ final class DiskRead {
         if (readers.isEmpty() || !readers.getLast().dataFile.equals(file)) {
           readers.add(new ChunkReader(context, file));
         }
-        if (chunkCount == 0 && !file.name.isLog()) {
+        if (chunkCount == 0 && isSalvageable(file)) {
           firstChunk =
               new DamagedChunk(
                   file,
@@ -316,6 +318,11 @@ final class DiskRead {
         damageEndOffset = Math.min(damageEndOffset, nextOffset);
       }
     }
+  }
+
+  /** A bulk file from a backup may have been recycled during the copy. */
+  private boolean isSalvageable(DataFile file) {
+    return !file.name.isLog() || (file.bulk && file.name.number() >= firstOriginalLogNumber);
   }
 
   /** Narrows the readable bytes of {@code batches} to the whole batches of the request. */

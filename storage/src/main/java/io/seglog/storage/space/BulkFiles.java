@@ -31,6 +31,9 @@ public final class BulkFiles {
   /** The originals of a supplement stay allocated, so they may be only this part of a file. */
   private static final int SMALL_EXTENTS_DIVISOR = 16;
 
+  /** Leaves room for the supplement and the last frame of a recycled file's previous use. */
+  private static final int STALE_END_DIVISOR = 4;
+
   /** Sorting an extent with so few chunks beyond those of its size saves almost no request. */
   private static final int MAX_EXCESS_CHUNK_COUNT = 2;
 
@@ -88,6 +91,9 @@ public final class BulkFiles {
 
   /** Writes the supplement and the index. Returns nothing if the file must be sorted. Blocks. */
   private Optional<Tail> finishFile(DataFile file, @Nullable BatchSource pages) throws IOException {
+    if (hasLargeStaleEnd(file)) {
+      return Optional.empty();
+    }
     List<Extent> extents = inventory.files.indexes.queryIndex(file, inventory::listLiveExtents);
     List<Extent> smallExtents =
         extents.stream().filter(extent -> countExcessChunks(extent) > 0).toList();
@@ -107,6 +113,13 @@ public final class BulkFiles {
     return pages == null || builder == null
         ? Optional.empty()
         : Optional.of(writeSupplement(file, builder, copiedExtents, pages));
+  }
+
+  /** A recycled file that ended early is larger than its frames, and only sorting frees that. */
+  private boolean hasLargeStaleEnd(DataFile file) throws IOException {
+    try (DiskFile diskFile = context.directory().openDataFile(file.name)) {
+      return diskFile.getSizeBytes() - file.sizeBytes > file.sizeBytes / STALE_END_DIVISOR;
+    }
   }
 
   /** Returns how many more chunks {@code extent} has than large chunks would need. */

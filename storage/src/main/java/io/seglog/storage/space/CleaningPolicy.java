@@ -42,8 +42,7 @@ public final class CleaningPolicy {
   private static final int SMALL_PACKS_PER_FILE = 8;
 
   // From these mean sizes on, sorting is not urgent, and waits for spare bandwidth.
-  // journal/loop-cost.md
-  // has the measurements.
+  // journal/loop-cost.md has the measurements.
   private static final int DEFERRED_CHUNK_BYTES = 8 << 10;
   private static final int DEFERRED_EXTENT_BYTES = 1 << 20;
 
