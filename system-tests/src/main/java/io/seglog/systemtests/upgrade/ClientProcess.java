@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +23,7 @@ final class ClientProcess implements AutoCloseable {
     LIBRDKAFKA
   }
 
-  private static final int RANGE_COUNT = 6;
+  static final int RANGE_COUNT = 6;
   private static final int SETTLING_RECORD_COUNT = 250;
 
   private final Library library;
@@ -39,10 +38,6 @@ final class ClientProcess implements AutoCloseable {
 
   ClientProcess(Library library, TestCluster cluster, Path oldHome) throws IOException {
     this.library = library;
-    cluster
-        .getAdmin()
-        .createTopic(library.name(), RANGE_COUNT, Map.of("segment.ms", "5000"))
-        .join();
     ClusterState state = cluster.readState();
     var command = new ArrayList<>(getProgram(library, oldHome));
     command.add(library.name());

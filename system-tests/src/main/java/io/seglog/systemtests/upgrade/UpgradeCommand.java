@@ -55,6 +55,12 @@ public final class UpgradeCommand implements Callable<Integer> {
       runCommand(
           oldHome, cluster, "cluster start --memory-per-broker=1GiB --base-port=" + firstPort);
       for (ClientProcess.Library library : ClientProcess.Library.values()) {
+        // This release's client cannot create a topic on brokers of 0.1 or 0.2.
+        runCommand(
+            oldHome,
+            cluster,
+            "topic create %s --ranges=%d --config=segment.ms=5000"
+                .formatted(library, ClientProcess.RANGE_COUNT));
         clients.add(new ClientProcess(library, cluster, oldHome));
       }
       finishPhase("start of the clients");
