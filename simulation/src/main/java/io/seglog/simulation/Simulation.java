@@ -34,6 +34,8 @@ public final class Simulation {
   /** Covers the age limit of a segment, and its recovery after the last power loss. */
   private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(30);
 
+  private static final int LARGE_VALUE_SEED_PERIOD = 10;
+
   private final long seed;
   private final Simulator simulator;
   private final Scenario scenario;
@@ -47,7 +49,7 @@ public final class Simulation {
     var sampler = new Sampler(simulator.getRandom());
     scenario = Scenario.drawScenario(sampler);
     cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
-    workload = new Workload(cluster);
+    workload = new Workload(cluster, "", /* hasLargeValues= */ seed % LARGE_VALUE_SEED_PERIOD == 0);
     if (sampler.drawBoolean(0.5)) {
       workload.addCompactedTopic();
     }

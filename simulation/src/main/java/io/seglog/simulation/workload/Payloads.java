@@ -15,12 +15,16 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Record values that are a function of the record id, so a reader can verify every byte. */
-public record Payloads(int maxSizeBytes, int keyCount) {
+public record Payloads(int minSizeBytes, int maxSizeBytes, int keyCount) {
   private static final String ID_HEADER = "id";
 
   /** Creates records without keys. */
   public Payloads(int maxSizeBytes) {
     this(maxSizeBytes, 0);
+  }
+
+  public Payloads(int maxSizeBytes, int keyCount) {
+    this(Long.BYTES, maxSizeBytes, keyCount);
   }
 
   /** Returns a key index, of which the low ones are the most frequent. */
@@ -52,7 +56,7 @@ public record Payloads(int maxSizeBytes, int keyCount) {
 
   public byte[] createValue(long recordId) {
     var random = new SplittableRandom(recordId);
-    var value = new byte[(int) new Sampler(random).drawLogUniform(Long.BYTES, maxSizeBytes)];
+    var value = new byte[(int) new Sampler(random).drawLogUniform(minSizeBytes, maxSizeBytes)];
     if (random.nextBoolean()) {
       random.nextBytes(value);
     }

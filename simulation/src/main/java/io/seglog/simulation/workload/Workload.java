@@ -39,16 +39,25 @@ public final class Workload {
 
   /** Workloads that share a cluster need distinct values of {@code topicPrefix}. */
   public Workload(ClusterAccess cluster, String topicPrefix) {
+    this(cluster, topicPrefix, /* hasLargeValues= */ false);
+  }
+
+  /** With {@code hasLargeValues}, every second topic has only large values. */
+  public Workload(ClusterAccess cluster, String topicPrefix, boolean hasLargeValues) {
     this.cluster = cluster;
     sampler = cluster.getSampler();
     monitor = new OperationMonitor(cluster);
-    topics.add(new WorkloadTopic(cluster, topicPrefix, 0, WorkloadTopic.Lifecycle.PERMANENT));
+    topics.add(
+        new WorkloadTopic(
+            cluster, topicPrefix, 0, WorkloadTopic.Lifecycle.PERMANENT, 0, hasLargeValues));
     for (int index = sampler.drawInteger(1, 5); index > 0; index--) {
       var lifecycle =
           sampler.drawBoolean(0.2)
               ? WorkloadTopic.Lifecycle.RECREATED
               : sampler.drawElement(List.of(WorkloadTopic.Lifecycle.values()));
-      topics.add(new WorkloadTopic(cluster, topicPrefix, index, lifecycle));
+      topics.add(
+          new WorkloadTopic(
+              cluster, topicPrefix, index, lifecycle, 0, hasLargeValues && index % 2 == 0));
     }
     Collections.shuffle(topics, sampler.random());
     verifierClient = cluster.addClient(LONG_TIMEOUT);
@@ -65,7 +74,12 @@ public final class Workload {
             : sampler.drawElement(List.of(WorkloadTopic.Lifecycle.values()));
     var topic =
         new WorkloadTopic(
-            cluster, "compacted-", topics.size(), lifecycle, (int) sampler.drawLogUniform(2, 500));
+            cluster,
+            "compacted-",
+            topics.size(),
+            lifecycle,
+            (int) sampler.drawLogUniform(2, 500),
+            /* hasLargeValues= */ false);
     topic.permitCompaction(this::areWallClocksReliable);
     topics.add(sampler.drawInteger(0, 1), topic);
   }

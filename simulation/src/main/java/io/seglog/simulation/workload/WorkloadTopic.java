@@ -31,6 +31,9 @@ public final class WorkloadTopic {
 
   private static final int MAX_BATCH_OVERHEAD_BYTES = 100;
 
+  /** Stores keep batches of this size in bulk files, and send them by reference. */
+  private static final int LARGE_VALUE_BYTES = 32 << 10;
+
   private final ClusterAccess cluster;
   private final String name;
   private final Lifecycle lifecycle;
@@ -40,13 +43,14 @@ public final class WorkloadTopic {
   private final Duration retention;
   private @Nullable TopicId lastKnownId;
 
-  WorkloadTopic(ClusterAccess cluster, String namePrefix, int index, Lifecycle lifecycle) {
-    this(cluster, namePrefix, index, lifecycle, /* keyCount= */ 0);
-  }
-
   /** The topic is compacted if {@code keyCount} is positive. */
   WorkloadTopic(
-      ClusterAccess cluster, String namePrefix, int index, Lifecycle lifecycle, int keyCount) {
+      ClusterAccess cluster,
+      String namePrefix,
+      int index,
+      Lifecycle lifecycle,
+      int keyCount,
+      boolean hasLargeValues) {
     this.cluster = cluster;
     this.lifecycle = lifecycle;
     Sampler sampler = cluster.getSampler();
@@ -55,7 +59,11 @@ public final class WorkloadTopic {
             + "%s-%d-%d"
                 .formatted(
                     lifecycle.name().toLowerCase(Locale.ROOT), index, sampler.drawInteger(0, 99));
-    payloads = new Payloads((int) sampler.drawLogUniform(16, 16 << 10), keyCount);
+    int maxValueBytes = (int) sampler.drawLogUniform(16, 16 << 10);
+    payloads =
+        hasLargeValues
+            ? new Payloads(LARGE_VALUE_BYTES, LARGE_VALUE_BYTES + maxValueBytes, keyCount)
+            : new Payloads(maxValueBytes, keyCount);
     sentRecordCounts = new long[(int) sampler.drawLogUniform(1, 4)];
     retainedRecordCount = sampler.drawInteger(1, 20);
     retention = Duration.ofMillis(sampler.drawLogUniform(500, 15_000));
