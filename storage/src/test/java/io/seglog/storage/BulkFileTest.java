@@ -3,6 +3,7 @@ package io.seglog.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.Disk.OpenOption;
 import io.seglog.runtime.simulated.UnsyncedDataPolicy;
 import java.io.IOException;
@@ -72,6 +73,18 @@ final class BulkFileTest {
     assertThat(fixture.getMetric("bulk_files")).isZero();
     assertThat(fixture.listFiles(".pack")).hasSizeGreaterThanOrEqualTo(3);
     fixture.assertContents(5, 4 * ROUNDS_PER_FILE);
+  }
+
+  /** Each frame is one block, which is mostly padding. */
+  @Test
+  void sortsFilesOfSlowSmallBatchesAtTheirRegularSize() {
+    int frameCount = 9 * FILE_BYTES / Disk.BLOCK_SIZE_BYTES;
+    fixture.appendRounds(frameCount, 1, 50);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getMetric("bulk_files")).isZero();
+    assertThat(fixture.listFiles(".pack")).isNotEmpty();
+    fixture.assertContents(0, frameCount);
   }
 
   @ParameterizedTest(name = "deletedIndex={0}")

@@ -19,7 +19,8 @@ public final class DataFile {
     }
   }
 
-  private static final int SMALL_CHUNKS_DIVISOR = 8;
+  /** Small chunks, headers and padding may be this part of a bulk file. */
+  private static final int OTHER_BYTES_DIVISOR = 8;
 
   public final DataFileName name;
 
@@ -36,8 +37,8 @@ public final class DataFile {
   /** The chunks that this process has written to a log file. */
   public int chunkCount;
 
-  /** The bytes of those chunks that are below {@link Frame#LARGE_CHUNK_BYTES}. */
-  public int smallChunkBytes;
+  /** The bytes of those chunks that reach {@link Frame#LARGE_CHUNK_BYTES}. */
+  public int largeChunkBytes;
 
   /** Whether this log file has large chunks, so that it is not sorted. */
   public boolean bulk;
@@ -126,7 +127,8 @@ public final class DataFile {
 
   /** Returns whether a log file whose frames end at {@code endPosition} may become a bulk file. */
   public boolean hasMostlyLargeChunks(int endPosition) {
-    return chunkCount > 0 && smallChunkBytes <= endPosition / SMALL_CHUNKS_DIVISOR;
+    return largeChunkBytes > 0
+        && endPosition - largeChunkBytes <= endPosition / OTHER_BYTES_DIVISOR;
   }
 
   public boolean isRemoved() {

@@ -94,12 +94,12 @@ public final class FrameChunks {
     return payloadBytes;
   }
 
-  /** Returns the bytes of the small chunks, except those that continue another one. */
-  int countSmallChunkBytes() {
+  /** Returns the bytes of the large chunks, and of those that continue another one. */
+  int countLargeChunkBytes() {
     int sizeBytes = 0;
     for (int index = 0; index < chunkCount * CHUNK_FIELD_COUNT; index += CHUNK_FIELD_COUNT) {
-      if (getPayloadBytes(index) < Frame.LARGE_CHUNK_BYTES
-          && chunkFields[index + IS_CONTINUATION] == 0) {
+      if (getPayloadBytes(index) >= Frame.LARGE_CHUNK_BYTES
+          || chunkFields[index + IS_CONTINUATION] == 1) {
         sizeBytes += getPayloadBytes(index);
       }
     }
