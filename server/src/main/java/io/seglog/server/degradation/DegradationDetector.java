@@ -10,6 +10,7 @@ import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.server.Broker;
+import io.seglog.server.DataLoop;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -42,6 +43,10 @@ public final class DegradationDetector {
   /** Of a broker and its peers, at most one in this many is degraded. */
   private static final int DEGRADED_SHARE_DIVISOR = 3;
 
+  /** Most ranges are handed over this long after a verdict, which is published within a second. */
+  private static final long HANDOVER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Broker broker;
   private final RpcNode rpc;
   private final MembershipService membership;
   private final Clock clock;
@@ -61,6 +66,7 @@ public final class DegradationDetector {
 
   /** {@code syncNanos} returns the recent duration of a synced write to the local disk. */
   public DegradationDetector(Broker broker, LongSupplier syncNanos) {
+    this.broker = broker;
     rpc = broker.controlLoop().rpc();
     membership = broker.controlLoop().membership();
     clock = rpc.getEnvironment().clock();
@@ -177,6 +183,7 @@ public final class DegradationDetector {
         state.setDegradation(panel.describeDegradation());
         if (current == null) {
           degradationCount.increment();
+          broker.getEventLoop().schedule(HANDOVER_NANOS, this::disconnectProducers);
           LOG.warn(
               "This broker is degraded, and hands over its load: {}",
               DegradationReport.formatEvidence(panel.describeDegradation()));
@@ -191,6 +198,16 @@ public final class DegradationDetector {
         LOG.info("This broker is no longer degraded.");
         state.clearDegradation();
       }
+    }
+  }
+
+  /**
+   * A native producer would get its redirects only after its unsent batches have passed the slow
+   * link. Without its connection it asks the followers instead.
+   */
+  private void disconnectProducers() {
+    for (DataLoop loop : broker.dataLoops()) {
+      loop.getEventLoop().execute(loop.nativeService()::disconnectProducers);
     }
   }
 

@@ -1,5 +1,8 @@
 package io.seglog.runtime.simulated;
 
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -8,9 +11,9 @@ public final class NetworkInterface {
   /** A full queue drops packets, so TCP's senders keep it at about this length. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  private final Map<TcpStream, Long> backlogEndNanosByStream = new HashMap<>();
   private double lossProbability;
   private long inboundBytesPerSecond;
-  private long queueEndNanos;
 
   /** Sets the loss of packets in each direction. TCP retransmits after its minimum timeout. */
   public void setLossProbability(double lossProbability) {
@@ -27,17 +30,19 @@ public final class NetworkInterface {
   }
 
   /**
-   * Returns the time for which an inbound frame waits. Streams share the link fairly, so one with a
-   * small backlog waits for at most a full queue.
+   * Returns the time for which an inbound frame of {@code stream} waits. The streams with a backlog
+   * share the link equally, and each frame waits at least for the queue that they keep filled.
    */
-  long enqueueFrame(long nowNanos, int sizeBytes, long streamBacklogBytes) {
+  long enqueueFrame(long nowNanos, int sizeBytes, TcpStream stream) {
     if (inboundBytesPerSecond == 0) {
       return 0;
     }
-    long queueNanos = Math.max(0, queueEndNanos - nowNanos) + computeTransferNanos(sizeBytes);
-    queueEndNanos = nowNanos + queueNanos;
-    boolean isBulk = computeTransferNanos(streamBacklogBytes) > MAX_QUEUE_NANOS / 10;
-    return isBulk ? queueNanos : Math.min(queueNanos, MAX_QUEUE_NANOS);
+    backlogEndNanosByStream.values().removeIf(endNanos -> endNanos <= nowNanos);
+    long startNanos = backlogEndNanosByStream.computeIfAbsent(stream, _ -> nowNanos);
+    long endNanos = startNanos + computeTransferNanos(sizeBytes) * backlogEndNanosByStream.size();
+    backlogEndNanosByStream.put(stream, endNanos);
+    long queueNanos = Collections.max(backlogEndNanosByStream.values()) - nowNanos;
+    return Math.max(endNanos - nowNanos, Math.min(queueNanos, MAX_QUEUE_NANOS));
   }
 
   private long computeTransferNanos(long sizeBytes) {

@@ -56,7 +56,7 @@ final class TcpStream {
           receiver
               .getMachine()
               .getNetworkInterface()
-              .enqueueFrame(simulator.getNanoTime(), payload.length, unreadBytes);
+              .enqueueFrame(simulator.getNanoTime(), payload.length, this);
       sendPacket(latencyNanos + queueNanos, payload);
     }
     if (!frames.isEmpty() && receiver.isClosed()) {
