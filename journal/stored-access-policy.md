@@ -37,3 +37,23 @@ In the simulator, a change reaches 20 brokers within 2 s, also when the root has
 - `all cluster` in an existing file would have gained Kafka's permission to create any topic. A file's rule now keeps its earlier meaning.
 - A test polled with new producers until a deleted user's login failed, and once hung. A producer had logged in before the change arrived, and Java's then
   repeats the failing login for its queued batch until the delivery timeout. The test now waits the promised 2 s and tries once.
+
+## Independent check
+
+| Found | Change |
+|---|---|
+| `alter` on the cluster in a file of 0.3 could grant itself every topic, and `describe` could list all users and rules | A file's rule needs the matching rule on `topic *`. A new permission was rejected: no existing file would hold a first administrator. |
+| `deny describe` did not stop reads and writes by topic id, although the manual said so | It denies both. |
+| A cluster that used only files admitted no user after a restart of all brokers during a shard outage, unlike 0.3 | A gossiped setting records the first change. If most brokers answer and none has it, the policy is empty. One broker's disk does not suffice, since it may be old. The price: a majority of disks from before the first change, with all other brokers down, ignores stored deny rules. |
+| A starting broker told a stored user with `alter` on the cluster in the file that its password was wrong | It defers the login. |
+| One addition that full registers refused failed every removal of its batch | The writer repeats the batch without the refused growth. |
+| Listing all ACLs filtered them in one task, with unaccounted memory | Slices of about 1,000 rules, and a reservation. Grouping by principal and encoding the response are still one task each. 50,000 rules take 247 to 378 ms in four calls. |
+
+The rest ran on three TLS brokers whose files and data came from 0.3. A deny rule ended the subscriptions of native clients of 0.3 and 0.4. Deny rules for
+`oauth:SUBJECT`, `oauth:*` and `*` stopped a token's producer within 100 ms. A client id with 200,000 bytes per second read 1.2 MB in 6 s. In the simulator, six seeds
+covered writers during a rewrite, and old disks that return after the recovery of two shards.
+
+At seed 5, `StoredPolicyTest` found no broker loaded with one shard down. The test was wrong: a stopped broker was also a voter of a second shard, which by G6 waits for it
+after a restart of all voters. It now stops voters of one shard only, and the lockout is a known issue.
+
+Not checked: more than 20 brokers, the loss of all three acceptors with outdated shard maps, the reserve for deny rules, and the audit log beyond the existing tests.

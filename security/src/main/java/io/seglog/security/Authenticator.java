@@ -6,6 +6,7 @@ import io.seglog.protocol.Result;
 import io.seglog.runtime.Address;
 import io.seglog.security.policy.Grant;
 import io.seglog.security.policy.ScramVerifier;
+import io.seglog.security.policy.TokenPrincipals;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -139,7 +140,9 @@ public final class Authenticator {
   /** Without the stored policy, an unknown name may be a user, and a known one may be denied. */
   private Result<Login> checkLogin(Login login, String refusalReason) {
     String name = login.principalName();
-    if (startedWithPolicy || directory.getRules().isFileAdministrator(name)) {
+    boolean isKnownFromFiles =
+        directory.getUsers().isInFile(name) || TokenPrincipals.isTokenPrincipal(name);
+    if (startedWithPolicy || (isKnownFromFiles && directory.getRules().isFileAdministrator(name))) {
       return checkCredential(login, refusalReason);
     }
     // The policy may have arrived after the exchange selected a verifier.

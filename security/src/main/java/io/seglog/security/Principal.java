@@ -89,6 +89,16 @@ public final class Principal {
         : denyAccess(permission, "the cluster");
   }
 
+  /** As {@link #checkAccess}, for {@code describe} or {@code alter} on the users and rules. */
+  public @Nullable Failure checkPolicyAccess(Permission permission) {
+    Failure denial = checkClusterAccess(permission);
+    return denial != null || rules.coversPolicy(name, permission)
+        ? denial
+        : denyAccess(
+            permission == Permission.ALTER ? Permission.ALL : permission,
+            "topic *, without which a cluster rule of access.conf does not cover users and rules");
+  }
+
   /** As {@link #checkAccess}, for the usage of all topics whose names start with {@code prefix}. */
   public @Nullable Failure checkUsageAccess(String prefix) {
     Failure denial =

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
@@ -85,6 +86,33 @@ class AccessControlTest {
     Principal alice = createPrincipal("allow alice all cluster");
     assertThat(alice.checkClusterAccess(Permission.ALTER_CONFIGS)).isNull();
     assertThat(alice.isAllowed(Permission.CREATE, ResourceKind.TOPIC, "a")).isFalse();
+  }
+
+  @Test
+  void denyingDescribeStopsReadsAndWritesByTopicId() throws IOException {
+    Principal alice =
+        createPrincipal("allow alice read,write topic *\ndeny alice describe topic secret");
+    var authorizer = new TopicAuthorizer(alice, names);
+    for (Permission permission : List.of(Permission.READ, Permission.WRITE)) {
+      assertThat(authorizer.isKnownAllowed(permission, new TopicId(1, 1))).isFalse();
+      assertThat(alice.isAllowed(permission, ResourceKind.TOPIC, "secret")).isFalse();
+      assertThat(alice.isAllowed(permission, ResourceKind.TOPIC, "other")).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "all cluster, all topic a*, false, false",
+    "all cluster, 'read,write,create,alter topic *', true, false",
+    "all cluster, all topic *, true, true",
+    "describe cluster, all topic *, true, false",
+    "all group *, all topic *, false, false"
+  })
+  void extendsAClusterRuleOfTheFileToUsersAndRulesOnlyWithEveryTopic(
+      String firstRule, String secondRule, boolean mayList, boolean mayChange) throws IOException {
+    Principal alice = createPrincipal("allow alice " + firstRule + "\nallow alice " + secondRule);
+    assertThat(alice.checkPolicyAccess(Permission.DESCRIBE) == null).isEqualTo(mayList);
+    assertThat(alice.checkPolicyAccess(Permission.ALTER) == null).isEqualTo(mayChange);
   }
 
   @Test

@@ -50,7 +50,8 @@ class GrantIndexTest {
                 .flatMap(line -> AccessRules.parseRule(List.of(line.split(" "))).stream())
                 .toList());
     assertThat(index.isAllowed(Permission.READ, TOPIC, "")).isFalse();
-    assertThat(index.isAllowed(Permission.WRITE, TOPIC, "")).isTrue();
+    assertThat(index.isAllowed(Permission.WRITE, TOPIC, "")).isFalse();
+    assertThat(index.isAllowed(Permission.DELETE, TOPIC, "")).isTrue();
     assertThat(index.canDescribeTopics("pay.")).isFalse();
     assertThat(index.canDescribeTopics("pay.eu")).isTrue();
   }

@@ -172,11 +172,11 @@ class PeerSessionTest {
     return UnknownFieldSet.newBuilder().addField(1000, field).build();
   }
 
-  /** Calls as one principal, and returns the certificate of the other. */
   private void loadEmptyPolicy() {
     serverPolicy.applyDocuments(AccessVersion.getDefaultInstance(), List.of());
   }
 
+  /** Calls as one principal, and returns the certificate of the other. */
   private Path startWithTwoPrincipals() throws IOException {
     limiter = new ConnectionLimiter(32, () -> false, new Metrics());
     serverFiles.appendLines("users.conf", "first certificate\nsecond certificate");

@@ -185,6 +185,26 @@ class TenantOnboardingTest {
   }
 
   @Test
+  void letsNoOperatorOfTheFileGrantItselfTopics() throws Exception {
+    files.addUser("maintainer", "allow maintainer all cluster");
+    Thread.sleep(PROPAGATION_LIMIT);
+    String option = " --client-config " + files.writePasswordFile("maintainer", PASSWORD);
+    for (String command :
+        List.of("access add allow maintainer read topic *", "user set intruder", "user list")) {
+      assertThat(cluster.runCommand(command + option, PASSWORD).error()).contains("NOT_AUTHORIZED");
+    }
+    AclBinding binding = createBinding("maintainer", "team.", AclOperation.READ, ALLOW);
+    try (Admin maintainer = Admin.create(createConfig("maintainer"))) {
+      assertThatThrownBy(() -> maintainer.createAcls(List.of(binding)).all().get())
+          .hasCauseInstanceOf(ClusterAuthorizationException.class);
+
+      cluster.runCommand("access add allow maintainer alter cluster").requireSuccess();
+      Thread.sleep(PROPAGATION_LIMIT);
+      maintainer.createAcls(List.of(binding)).all().get();
+    }
+  }
+
+  @Test
   void describesStoredQuotas() throws Exception {
     var entity = new ClientQuotaEntity(Map.of("user", "carol", "client-id", "loader"));
     alterQuota(entity, "producer_byte_rate");

@@ -2,11 +2,13 @@ package io.seglog.cli.command;
 
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.admin.Admin;
+import io.seglog.client.common.SeglogException;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.AccessChange;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessLimit;
 import io.seglog.protocol.message.AccessRule;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.security.policy.AccessChanges;
 import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.Grant;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -179,18 +182,34 @@ public final class AccessCommand {
   }
 
   static void applyChange(Terminal terminal, ClientOptions options, AccessChange.Builder change) {
-    printChange(
-        terminal, options, change, options.callAdmin(admin -> admin.changeAccess(change.build())));
+    printChange(terminal, options, change, submitChange(options, change));
   }
 
   /** Fails if nothing matches, so that a misspelled revocation does not pass for one. */
   static void applyRemoval(
       Terminal terminal, ClientOptions options, AccessChange.Builder change, String itemName) {
-    if (!options.callAdmin(admin -> admin.changeAccess(change.build()))) {
+    if (!submitChange(options, change)) {
       throw new CommandException(
           1, "%s has no such stored %s".formatted(Failures.quoteText(change.getName()), itemName));
     }
     printChange(terminal, options, change, true);
+  }
+
+  private static boolean submitChange(ClientOptions options, AccessChange.Builder change) {
+    try {
+      return options.callAdmin(admin -> admin.changeAccess(change.build()));
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof SeglogException cause
+          && cause.getFailure().getCode() == ErrorCode.STORAGE_QUOTA_EXCEEDED) {
+        throw new CommandException(
+            CommandException.FAILURE_STATUS,
+            Failures.formatFailure(cause.getFailure())
+                + "\n"
+                + "Remove unused users and rules; see `seglog user list` and `seglog access"
+                + " list`.");
+      }
+      throw e;
+    }
   }
 
   private static void printChange(

@@ -164,17 +164,17 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
               data.topics().stream().map(topic -> topic.name()));
       case DescribeLogDirsRequestData _,
           ListPartitionReassignmentsRequestData _,
-          DescribeAclsRequestData _,
-          DescribeUserScramCredentialsRequestData _,
           DescribeClientQuotasRequestData _ ->
           checkCluster(Permission.DESCRIBE);
       case ListConfigResourcesRequestData _ -> checkCluster(Permission.DESCRIBE_CONFIGS);
+      case ElectLeadersRequestData _, AlterPartitionReassignmentsRequestData _ ->
+          checkCluster(Permission.ALTER);
+      case DescribeAclsRequestData _, DescribeUserScramCredentialsRequestData _ ->
+          checkPolicy(Permission.DESCRIBE);
       case CreateAclsRequestData _,
-          ElectLeadersRequestData _,
-          AlterPartitionReassignmentsRequestData _,
           DeleteAclsRequestData _,
           AlterUserScramCredentialsRequestData _ ->
-          checkCluster(Permission.ALTER);
+          checkPolicy(Permission.ALTER);
       case AlterClientQuotasRequestData _ -> checkCluster(Permission.ALTER_CONFIGS);
       case JoinGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case SyncGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
@@ -222,6 +222,12 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
       String transactionalId, String group, Stream<String> topicNames) {
     Errors error = checkProducer(transactionalId);
     return error == Errors.NONE ? checkConsumer(group, topicNames) : error;
+  }
+
+  private Errors checkPolicy(Permission permission) {
+    return topics.getPrincipal().checkPolicyAccess(permission) == null
+        ? Errors.NONE
+        : Errors.CLUSTER_AUTHORIZATION_FAILED;
   }
 
   private Errors checkCluster(Permission permission) {

@@ -5,6 +5,7 @@ import io.seglog.protocol.message.AccessChange;
 import io.seglog.protocol.message.AccessCredential;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessLimit;
+import io.seglog.protocol.message.AccessRule;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -43,6 +44,21 @@ public final class AccessChanges {
     }
     change.getAddedLimitsList().forEach(limit -> validateLimit(name, limit));
     change.getRemovedLimitsList().forEach(limit -> Quota.parseLimit(limit.getKey(), "unlimited"));
+  }
+
+  public static boolean changesOnlyLimits(AccessChange change) {
+    return change.toBuilder()
+        .clearName()
+        .clearAddedLimits()
+        .clearRemovedLimits()
+        .build()
+        .equals(AccessChange.getDefaultInstance());
+  }
+
+  /** Returns whether {@code change} adds nothing but deny rules. */
+  public static boolean addsOnlyDenyRules(AccessChange change) {
+    return change.getAddedCredentialsCount() + change.getAddedLimitsCount() == 0
+        && change.getAddedRulesList().stream().allMatch(AccessRule::getIsDeny);
   }
 
   /** Returns {@code document} after {@code change}, with the same version. */

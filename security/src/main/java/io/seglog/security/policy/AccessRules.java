@@ -92,6 +92,30 @@ public final class AccessRules {
         .isAllowed(Permission.ALTER, ResourceKind.CLUSTER, "");
   }
 
+  /**
+   * Returns whether the {@code permission} of {@code principal} on the cluster, which is {@code
+   * describe} or {@code alter}, extends to users and rules. Those reveal topic names and can grant
+   * anything, which a file of release 0.3 did not intend. A file's rule therefore counts only
+   * together with {@code describe} or {@code all} on every topic.
+   */
+  public boolean coversPolicy(String principal, Permission permission) {
+    List<Grant> storedGrants =
+        stored.getDocuments(List.of(principal, getWildcard(principal))).stream()
+            .flatMap(document -> document.getRulesList().stream())
+            .filter(rule -> !rule.getIsDeny())
+            .map(Grant::fromRule)
+            .toList();
+    var allowed =
+        new GrantIndex(getGrants(principal).stream().filter(grant -> !grant.isDeny()).toList());
+    return new GrantIndex(storedGrants).isAllowed(permission, ResourceKind.CLUSTER, "")
+        || ResourceKind.TOPIC.listPermissions().stream()
+            .filter(required ->
+                permission == Permission.ALTER
+                    ? required != Permission.ALL
+                    : required == permission)
+            .allMatch(required -> allowed.isAllowed(required, ResourceKind.TOPIC, ""));
+  }
+
   /** Returns the rules that allow writes to topics, for each principal that a rule names. */
   public Map<String, List<Grant>> listTopicWriteGrants() {
     var writeGrantsByPrincipal = new HashMap<String, List<Grant>>();

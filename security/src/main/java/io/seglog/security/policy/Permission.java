@@ -30,15 +30,21 @@ public enum Permission {
 
   /** Returns the bits of the permissions that a deny rule with this one covers. */
   int getDeniedBits() {
+    return getBit() == DESCRIBE.getBit()
+        ? getBit() | READ.getBit() | WRITE.getBit()
+        : getIncludedBits();
+  }
+
+  /** As {@link #getDeniedBits}, for an allow rule. */
+  int getAllowedBits() {
+    return this == IDEMPOTENT_WRITE ? getBit() : getIncludedBits() | DESCRIBE.getBit();
+  }
+
+  private int getIncludedBits() {
     return switch (this) {
       case ALL -> (getBit() << 1) - 1;
       case ALTER -> getBit() | ALTER_CONFIGS.getBit();
       default -> getBit();
     };
-  }
-
-  /** As {@link #getDeniedBits}, for an allow rule. */
-  int getAllowedBits() {
-    return this == IDEMPOTENT_WRITE ? getBit() : getDeniedBits() | DESCRIBE.getBit();
   }
 }

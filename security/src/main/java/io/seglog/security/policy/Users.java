@@ -102,6 +102,10 @@ public final class Users {
         : findCredential(stored.getDocument(name), CERTIFICATE).isPresent();
   }
 
+  public boolean isInFile(String name) {
+    return verifiersByName.containsKey(name);
+  }
+
   public Stream<String> listFileNames() {
     return verifiersByName.keySet().stream();
   }

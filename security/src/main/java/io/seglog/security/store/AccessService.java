@@ -7,7 +7,6 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessChange;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessRule;
-import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.loop.FanOut;
@@ -29,14 +28,6 @@ import org.jspecify.annotations.Nullable;
  * quotas of client ids exist.
  */
 public final class AccessService {
-  private static final ClusterSetting POLLING_SETTING =
-      ClusterSetting.newBuilder()
-          .setKind(ClusterSetting.Kind.FEATURE)
-          .setName("client-quotas")
-          .setValue("true")
-          .setVersion(1)
-          .build();
-
   private final MembershipService membership;
   private final @Nullable BrokerSecurity security;
   private final StoredPolicy policy;
@@ -64,7 +55,15 @@ public final class AccessService {
     rpc.getEnvironment().memory().addSource(MemoryKind.ACCESS_POLICY, policy::getHeapBytes);
     rpc.registerMethod(
         PolicyPeers.FETCH_ACCESS,
-        call -> call.sendResponse(peers.createPage(call.getRequest(), loader.getAgeNanos())));
+        call ->
+            call.sendResponse(
+                peers
+                    .createPage(call.getRequest(), loader.getAgeNanos())
+                    .setIsUnused(
+                        call.getRequest().getOmitsDocuments()
+                            && loader.isClusterKnown()
+                            && !isPolicyUsed())
+                    .build()));
     membership
         .getSettingTable()
         .addListener(rpc.getEnvironment().eventLoop(), this::startPollingIfNeeded);
@@ -112,13 +111,13 @@ public final class AccessService {
 
   /** Applies {@code changes} in order, and reports for each whether it altered its document. */
   public void applyChanges(List<AccessChange> changes, Consumer<List<Result<Boolean>>> callback) {
-    if (poller.isStarted()
+    if ((isPolicyUsed() && policy.getState().getVersion() > 0)
         || changes.stream().allMatch(change -> validateChange(change).isFailure())) {
       FanOut.collectValues(changes, this::applyChange, callback);
       return;
     }
     membership.publishSettings(
-        List.of(POLLING_SETTING),
+        List.of(PolicyPeers.USED_SETTING),
         published -> {
           if (published.isSuccess()) {
             FanOut.collectValues(changes, this::applyChange, callback);
@@ -164,9 +163,13 @@ public final class AccessService {
 
   /** An unsecured cluster polls only once it has been given a quota. */
   private void startPollingIfNeeded() {
-    if (security != null || membership.getSettingTable().listSettings().contains(POLLING_SETTING)) {
+    if (security != null || isPolicyUsed()) {
       poller.startPolling();
     }
+  }
+
+  private boolean isPolicyUsed() {
+    return membership.getSettingTable().listSettings().contains(PolicyPeers.USED_SETTING);
   }
 
   private static void requireNoFileConflict(AccessChange change, BrokerSecurity security) {

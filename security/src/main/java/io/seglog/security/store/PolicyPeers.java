@@ -8,6 +8,7 @@ import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessPage;
 import io.seglog.protocol.message.AccessVersion;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FetchAccessRequest;
 import io.seglog.runtime.loop.FanOut;
@@ -29,6 +30,15 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
   static final RpcMethod<FetchAccessRequest, AccessPage> FETCH_ACCESS =
       new RpcMethod<>(MessageType.FETCH_ACCESS, FetchAccessRequest.parser(), AccessPage.parser());
 
+  /** Published before the first commit, and never removed. */
+  static final ClusterSetting USED_SETTING =
+      ClusterSetting.newBuilder()
+          .setKind(ClusterSetting.Kind.FEATURE)
+          .setName("stored-access")
+          .setValue("true")
+          .setVersion(1)
+          .build();
+
   /** Gives 4,369 brokers three levels below the root. */
   private static final int CHILD_COUNT = 16;
 
@@ -36,7 +46,11 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
   private static final int PAGE_BYTES = 128 << 10;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private record Copy(Member member, long version) {}
+  private record Answer(Member member, AccessPage page) {
+    long getVersion() {
+      return page.getState().getVersion();
+    }
+  }
 
   /** Returns this broker's parent in the tree of the live brokers, or null for the root. */
   @Nullable Member findParent() {
@@ -50,9 +64,9 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
         : predecessors.get((predecessors.size() - 1) / CHILD_COUNT);
   }
 
-  AccessPage createPage(FetchAccessRequest request, long ageNanos) {
+  AccessPage.Builder createPage(FetchAccessRequest request, long ageNanos) {
     if (!policy.isLoaded()) {
-      return AccessPage.getDefaultInstance();
+      return AccessPage.newBuilder();
     }
     AccessVersion state = policy.getState();
     var page = AccessPage.newBuilder().setState(state).setAgeNanos(ageNanos);
@@ -65,7 +79,7 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
               !documents.isEmpty()
                   && !policy.listDocumentsAfter(documents.getLast().getVersion(), 0).isEmpty());
     }
-    return page.build();
+    return page;
   }
 
   /**
@@ -80,31 +94,38 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
 
   /**
    * Adopts the newest copy in a sample of the brokers, and reports whether it did. With {@code
-   * needsMajority}, most of the sample must have a copy, since a lone one may be of any age.
+   * needsMajority}, most of the sample must have a copy, since a lone one may be of any age. If no
+   * broker that answers knows of a change, each of them counts as a copy of the empty policy.
    */
   void adoptNewestCopy(boolean needsMajority, Consumer<Boolean> callback) {
     var members = new ArrayList<>(membership.listMembers());
     Collections.shuffle(members, rpc.getEnvironment().random());
     List<Member> sample = members.subList(0, Math.min(SURVEY_SIZE, members.size()));
     var request = FetchAccessRequest.newBuilder().setOmitsDocuments(true).build();
-    FanOut.<Member, Result<Copy>>collectValues(
+    FanOut.<Member, Result<Answer>>collectValues(
         sample,
         (member, done) ->
             requestPage(
                 member,
                 request,
-                result ->
-                    done.accept(
-                        result.map(page -> new Copy(member, page.getState().getVersion())))),
+                result -> done.accept(result.map(page -> new Answer(member, page)))),
         results -> {
-          List<Copy> copies =
+          List<Answer> answers =
               results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
+          boolean isUnused = answers.stream().allMatch(answer -> answer.page.getIsUnused());
+          List<Answer> copies =
+              answers.stream().filter(answer -> isUnused || answer.page.hasState()).toList();
           if (copies.size() <= (needsMajority ? sample.size() / 2 : 0)) {
             callback.accept(false);
             return;
           }
-          Copy newest = Collections.max(copies, Comparator.comparingLong(Copy::version));
-          fetchCopy(newest.member, newest.version, result -> callback.accept(result.isSuccess()));
+          Answer newest = Collections.max(copies, Comparator.comparingLong(Answer::getVersion));
+          if (newest.getVersion() == 0) {
+            callback.accept(policy.applyDocuments(AccessVersion.getDefaultInstance(), List.of()));
+          } else {
+            fetchCopy(
+                newest.member, newest.getVersion(), result -> callback.accept(result.isSuccess()));
+          }
         });
   }
 
@@ -134,7 +155,8 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
                 long lastVersion = page.getDocumentsList().getLast().getVersion();
                 fetchPages(
                     source, state.getEpoch(), lastVersion, minVersion, documentsByName, callback);
-              } else if (state.getVersion() >= minVersion
+              } else if (page.hasState()
+                  && state.getVersion() >= minVersion
                   && policy.applyDocuments(state, documentsByName.values())) {
                 callback.accept(Result.ofValue(page.getAgeNanos()));
               } else {
@@ -145,15 +167,7 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
 
   private void requestPage(
       Member source, FetchAccessRequest request, Consumer<Result<AccessPage>> callback) {
-    rpc.call(
-        Endpoint.ofControlLoop(source.info()),
-        FETCH_ACCESS,
-        request,
-        TIMEOUT_NANOS,
-        result ->
-            callback.accept(
-                result.flatMap(
-                    page -> page.hasState() ? Result.ofValue(page) : reportMissingCopy(source))));
+    rpc.call(Endpoint.ofControlLoop(source.info()), FETCH_ACCESS, request, TIMEOUT_NANOS, callback);
   }
 
   private static <T> Result<T> reportMissingCopy(Member source) {

@@ -39,10 +39,6 @@ final class PolicyPoller {
     environment = peers.rpc().getEnvironment();
   }
 
-  boolean isStarted() {
-    return started;
-  }
-
   boolean isLagging() {
     return pollCount > LAG_THRESHOLD_NANOS / INTERVAL_NANOS
         && loader.getAgeNanos() > LAG_THRESHOLD_NANOS;

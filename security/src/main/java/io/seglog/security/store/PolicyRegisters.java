@@ -12,16 +12,20 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessHead;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RegisterKey;
 import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 
 /** The registers of the policy: one head, and one for each document of an epoch. */
@@ -61,28 +65,40 @@ record PolicyRegisters(RegisterClient client) {
   /** Stores committed documents, unless their registers have later versions. */
   void writeDocuments(
       long epoch, List<AccessDocument> documents, Consumer<Result<Empty>> callback) {
-    updateDocuments(
-        epoch,
+    runInChunks(
         documents,
-        (stored, document) -> stored.getVersion() < document.getVersion() ? document : stored,
+        (document, done) ->
+            updateDocument(
+                epoch,
+                document.getName(),
+                stored -> stored.getVersion() < document.getVersion() ? document : stored,
+                done),
         callback);
   }
 
-  /** Grows the registers of {@code documents}, so that writing these later needs no free memory. */
-  void reserveMemory(long epoch, List<AccessDocument> documents, Consumer<Result<Empty>> callback) {
-    updateDocuments(
-        epoch,
+  /**
+   * Grows the registers of {@code documents}, so that writing these later needs no free memory.
+   * Reports the refusal of each document whose acceptors are full, by name.
+   */
+  void reserveMemory(
+      long epoch, List<AccessDocument> documents, Consumer<Result<Map<String, Failure>>> callback) {
+    var refusalsByName = new HashMap<String, Failure>();
+    runInChunks(
         documents,
-        (stored, document) -> {
-          int missingBytes = document.getSerializedSize() - stored.getSerializedSize();
-          return missingBytes <= 0
-              ? stored
-              : stored.toBuilder()
-                  .setPadding(
-                      ByteString.copyFrom(new byte[stored.getPadding().size() + missingBytes]))
-                  .build();
-        },
-        callback);
+        (document, done) ->
+            updateDocument(
+                epoch,
+                document.getName(),
+                stored -> padDocument(stored, document.getSerializedSize()),
+                result -> {
+                  if (result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED)) {
+                    refusalsByName.put(document.getName(), result.getFailure());
+                    done.accept(Result.DONE);
+                  } else {
+                    done.accept(result);
+                  }
+                }),
+        result -> callback.accept(result.map(_ -> refusalsByName)));
   }
 
   /** Reads the documents of the epochs that {@code epochFilter} accepts. It is no snapshot. */
@@ -121,26 +137,29 @@ record PolicyRegisters(RegisterClient client) {
         _ -> {});
   }
 
-  private void updateDocuments(
+  private void updateDocument(
       long epoch,
-      List<AccessDocument> documents,
-      BinaryOperator<AccessDocument> merge,
+      String name,
+      UnaryOperator<AccessDocument> update,
       Consumer<Result<Empty>> callback) {
-    runInChunks(
-        documents,
-        (document, done) ->
-            client.updateValue(
-                createKey(epoch, document.getName()),
-                value ->
-                    new Change<>(
-                        Optional.of(
-                            merge
-                                .apply(parseValue(AccessDocument.parser(), value), document)
-                                .toByteString()),
-                        Empty.getDefaultInstance()),
-                TIMEOUT_NANOS,
-                done),
+    client.updateValue(
+        createKey(epoch, name),
+        value ->
+            new Change<>(
+                Optional.of(
+                    update.apply(parseValue(AccessDocument.parser(), value)).toByteString()),
+                Empty.getDefaultInstance()),
+        TIMEOUT_NANOS,
         callback);
+  }
+
+  private static AccessDocument padDocument(AccessDocument stored, int sizeBytes) {
+    int missingBytes = sizeBytes - stored.getSerializedSize();
+    return missingBytes <= 0
+        ? stored
+        : stored.toBuilder()
+            .setPadding(ByteString.copyFrom(new byte[stored.getPadding().size() + missingBytes]))
+            .build();
   }
 
   private void visitKeys(

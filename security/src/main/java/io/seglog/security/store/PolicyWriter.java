@@ -22,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Commits this broker's changes in order. Waiting changes share one update of the head. */
 final class PolicyWriter {
@@ -33,12 +34,25 @@ final class PolicyWriter {
   private static final int MAX_QUEUE_SIZE = 100_000;
   private static final int RECENT_COMMIT_COUNT = 64;
   private static final int STATE_LIMIT_DIVISOR = 4;
+  private static final int DENY_RESERVE_DIVISOR = 4;
   private static final long QUEUE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(25);
   private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int RETRY_DELAY_MILLIS = 1000;
 
-  private record PendingChange(
-      AccessChange change, long deadlineNanos, Consumer<Result<Boolean>> callback) {}
+  private static final class PendingChange {
+    final AccessChange change;
+    final long deadlineNanos;
+    final Consumer<Result<Boolean>> callback;
+
+    /** Set once the register of the document has refused to grow. */
+    @Nullable Failure growthRefusal;
+
+    PendingChange(AccessChange change, long deadlineNanos, Consumer<Result<Boolean>> callback) {
+      this.change = change;
+      this.deadlineNanos = deadlineNanos;
+      this.callback = callback;
+    }
+  }
 
   private final PolicyRegisters registers;
   private final PolicyLoader loader;
@@ -127,7 +141,7 @@ final class PolicyWriter {
       this.head = head;
       state = head.getState().toBuilder();
       for (PendingChange pending : queue) {
-        if (results.size() == MAX_BATCH_SIZE || !tryAddChange(pending.change)) {
+        if (results.size() == MAX_BATCH_SIZE || !tryAddChange(pending)) {
           break;
         }
       }
@@ -150,10 +164,24 @@ final class PolicyWriter {
           head.getDocumentsList(),
           continueOnSuccess(_ ->
               registers.reserveMemory(
-                  state.getEpoch(), grownDocuments, continueOnSuccess(_ -> replaceHead()))));
+                  state.getEpoch(), grownDocuments, continueOnSuccess(this::handleReservation))));
     }
 
-    private boolean tryAddChange(AccessChange change) {
+    /** A full register fails only the changes that grow it, so that removals still succeed. */
+    private void handleReservation(Map<String, Failure> refusalsByName) {
+      if (refusalsByName.isEmpty()) {
+        replaceHead();
+        return;
+      }
+      queue.stream()
+          .limit(results.size())
+          .filter(pending -> refusalsByName.containsKey(pending.change.getName()))
+          .forEach(pending -> pending.growthRefusal = refusalsByName.get(pending.change.getName()));
+      environment.eventLoop().execute(PolicyWriter.this::startBatch);
+    }
+
+    private boolean tryAddChange(PendingChange queued) {
+      AccessChange change = queued.change;
       String name = change.getName();
       AccessDocument pending = documentsByName.get(name);
       AccessDocument previous = pending != null ? pending : policy.getDocument(name);
@@ -163,7 +191,7 @@ final class PolicyWriter {
         return true;
       }
       AccessDocument next = changed.toBuilder().setVersion(state.getVersion() + 1).build();
-      Failure refusal = checkLimits(previous, next).orElse(null);
+      Failure refusal = checkLimits(queued, previous, next).orElse(null);
       if (refusal != null) {
         results.add(Result.ofFailure(refusal));
         return true;
@@ -183,7 +211,8 @@ final class PolicyWriter {
       return true;
     }
 
-    private Optional<Failure> checkLimits(AccessDocument previous, AccessDocument next) {
+    private Optional<Failure> checkLimits(
+        PendingChange queued, AccessDocument previous, AccessDocument next) {
       long limitBytes = environment.memory().getLimitBytes(MemoryKind.STATE) / STATE_LIMIT_DIVISOR;
       if (next.getSerializedSize() > MAX_COMMIT_BYTES) {
         return Optional.of(
@@ -195,15 +224,19 @@ final class PolicyWriter {
                         next.getSerializedSize(),
                         MAX_COMMIT_BYTES)));
       }
-      if (next.getSerializedSize() > previous.getSerializedSize()
-          && policy.getHeapBytes() > limitBytes) {
+      if (next.getSerializedSize() <= previous.getSerializedSize()) {
+        return Optional.empty();
+      }
+      long reserveBytes =
+          AccessChanges.addsOnlyDenyRules(queued.change) ? limitBytes / DENY_RESERVE_DIVISOR : 0;
+      if (policy.getHeapBytes() - reserveBytes > limitBytes) {
         return Optional.of(
             Failures.create(
                 ErrorCode.STORAGE_QUOTA_EXCEEDED,
                 "the access policy has reached %d bytes, a quarter of state.bytes"
                     .formatted(limitBytes)));
       }
-      return Optional.empty();
+      return Optional.ofNullable(queued.growthRefusal);
     }
 
     private void replaceHead() {

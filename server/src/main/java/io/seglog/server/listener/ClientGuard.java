@@ -7,6 +7,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AbortTransactionRequest;
 import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.ChangeAccessRequest;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -33,6 +34,7 @@ import io.seglog.security.AppendGate;
 import io.seglog.security.AuditLog;
 import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
+import io.seglog.security.policy.AccessChanges;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import java.util.List;
@@ -139,19 +141,17 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
                   authorizer
                       .getPrincipal()
                       .checkUsageAccess(((UsageRequest) call.getRequest()).getNamePrefix())));
-      case DESCRIBE_ACCESS,
-          GET_CLUSTER_HEALTH,
-          GET_BROKER_STATUS,
-          DESCRIBE_SHARD_REPLICAS,
-          LIST_CLUSTER_SETTINGS ->
+      case DESCRIBE_ACCESS -> callback.accept(checkPolicy(Permission.DESCRIBE));
+      case CHANGE_ACCESS ->
+          callback.accept(
+              ((ChangeAccessRequest) call.getRequest())
+                      .getChangesList().stream().allMatch(AccessChanges::changesOnlyLimits)
+                  ? checkCluster(Permission.ALTER_CONFIGS)
+                  : checkPolicy(Permission.ALTER));
+      case RESTORE_ACCESS -> callback.accept(checkPolicy(Permission.ALTER));
+      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
-      case INITIALIZE_CLUSTER,
-          MANAGE_BROKER,
-          SEAL_UNCLEANLY,
-          RECOVER_SHARD,
-          RESUME_SHARD_CLEANUP,
-          CHANGE_ACCESS,
-          RESTORE_ACCESS ->
+      case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY, RECOVER_SHARD, RESUME_SHARD_CLEANUP ->
           callback.accept(checkCluster(Permission.ALTER));
       case CHANGE_CLUSTER_SETTINGS -> callback.accept(checkCluster(Permission.ALTER_CONFIGS));
       default ->
@@ -215,6 +215,10 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
   @Override
   public void close() {
     channel.close();
+  }
+
+  private Result<Empty> checkPolicy(Permission permission) {
+    return Result.fromRefusal(authorizer.getPrincipal().checkPolicyAccess(permission));
   }
 
   private Result<Empty> checkCluster(Permission permission) {

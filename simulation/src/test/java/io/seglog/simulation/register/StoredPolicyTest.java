@@ -3,14 +3,18 @@ package io.seglog.simulation.register;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
+import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessChange;
+import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessLimit;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Problem;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.security.policy.StoredPolicy;
 import io.seglog.security.store.AccessService;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -85,10 +89,19 @@ class StoredPolicyTest {
   void loadsAndChangesThePolicyWhileOneShardIsDownSinceTheStart() {
     var scenario = new Scenario(15, 3);
     scenario.applyChanges(scenario.brokers.getFirst(), setRates(0, 30));
+    // After a restart of all its voters, a shard waits for each one, so no other may lose a voter.
+    List<ShardInfo> shards = scenario.setup.cluster.getShardMap().listShards();
     List<SimulatedBroker> stopped =
-        IntStream.range(0, 3)
-            .mapToObj(scenario.setup::findExclusiveMajority)
-            .filter(majority -> !majority.isEmpty())
+        IntStream.range(0, 30)
+            .mapToObj(attempt -> scenario.setup.findExclusiveMajority(attempt % 3))
+            .filter(majority ->
+                shards.stream()
+                        .filter(shard ->
+                            majority.stream()
+                                .anyMatch(
+                                    broker -> shard.getVoterIdsList().contains(broker.getId())))
+                        .count()
+                    == 1)
             .findFirst()
             .orElseThrow();
     List<SimulatedBroker> running = scenario.listOthers(stopped);
@@ -162,6 +175,94 @@ class StoredPolicyTest {
     assertThat(scenario.brokers).allMatch(broker -> getPolicy(broker).getDocumentCount() == 9);
   }
 
+  @Test
+  void appliesARemovalInABatchWhoseAdditionsExceedTheRegisters() {
+    var scenario =
+        new Scenario(
+            3, 1, Settings.DEFAULTS.withValue(MetadataSettings.SHARD_MAX_REGISTER_BYTES, "32KiB"));
+    SimulatedBroker broker = scenario.brokers.getFirst();
+    scenario.applyChange(broker, setRate("a", RATE));
+    var changes = new ArrayList<>(setRates(0, 100));
+    changes.add(removeRate("a"));
+
+    List<Result<Boolean>> results = scenario.submitChanges(broker, changes);
+
+    assertThat(results.getLast().isSuccess()).as("%s", results.getLast()).isTrue();
+    assertThat(results).anyMatch(result -> result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED));
+    scenario.requireRate(scenario.brokers, "a", 0, PROPAGATION_LIMIT);
+    for (int id = 0; id < 100; id++) {
+      assertThat(getRate(broker, String.valueOf(id)))
+          .isEqualTo(results.get(id).isSuccess() ? RATE : 0);
+    }
+  }
+
+  @Test
+  void keepsEveryChangeOfWritersThatRunDuringARewrite() {
+    var scenario = new Scenario(3, 1);
+    scenario.applyChanges(scenario.brokers.getLast(), setRates(0, 1001));
+    scenario.applyChanges(
+        scenario.brokers.getLast(),
+        IntStream.range(0, 1001).mapToObj(id -> removeRate(String.valueOf(id))).toList());
+    for (int round = 0; round < 30; round++) {
+      SimulatedBroker writer = scenario.brokers.get(round % 3);
+      scenario.applyChanges(
+          writer, List.of(setRate("new-" + round, RATE), removeRate("new-" + (round - 2))));
+      scenario.setup.simulator.runFor(Duration.ofMillis(20L * round));
+    }
+    scenario.waitForAll(
+        scenario.brokers, policy -> policy.getState().getEpoch() > 0, RegisterCluster.TIMEOUT);
+
+    scenario.restartAllBrokers();
+    scenario.waitForAll(scenario.brokers, StoredPolicy::isLoaded, RegisterCluster.TIMEOUT);
+    for (SimulatedBroker broker : scenario.brokers) {
+      assertThat(getPolicy(broker).listDocuments())
+          .map(AccessDocument::getName)
+          .containsExactly("client-id:new-28", "client-id:new-29");
+    }
+  }
+
+  /** The old disks have neither the removal nor the shard generations of the recoveries. */
+  @Test
+  void loadsNoOutdatedPolicyFromOldDisksAfterTheRecoveryOfTwoShards() {
+    var scenario = new Scenario(15, 3);
+    scenario.applyChange(scenario.brokers.getFirst(), setRate("a", RATE));
+    scenario.setup.runSeconds(5);
+    List<SimulatedBroker> stopped =
+        scenario.brokers.stream()
+            .filter(broker ->
+                scenario.setup.cluster.getShardMap().listShards().stream()
+                    .limit(2)
+                    .anyMatch(
+                        shard -> shard.getVoterIdsList().subList(0, 3).contains(broker.getId())))
+            .toList();
+    List<SimulatedDisk.Snapshot> snapshots =
+        stopped.stream().map(broker -> broker.getMachine().getDisk().createSnapshot()).toList();
+    List<SimulatedBroker> running = scenario.listOthers(stopped);
+    scenario.applyChanges(running.getFirst(), List.of(removeRate("a"), setRate("b", RATE)));
+    scenario.requireRate(scenario.brokers, "b", RATE, PROPAGATION_LIMIT);
+    stopped.forEach(broker -> broker.getMachine().cutPower());
+    scenario.setup.runSeconds(10);
+    scenario.setup.recoverShard(0);
+    scenario.setup.recoverShard(1);
+
+    for (int index = 0; index < stopped.size(); index++) {
+      stopped.get(index).getMachine().getDisk().restoreSnapshot(snapshots.get(index));
+      stopped.get(index).startIfStopped();
+    }
+    scenario.setup.simulator.runUntil(
+        () -> {
+          List<SimulatedBroker> loaded =
+              scenario.brokers.stream()
+                  .filter(
+                      broker -> broker.findInstance().isPresent() && getPolicy(broker).isLoaded())
+                  .toList();
+          assertThat(loaded)
+              .allMatch(broker -> getRate(broker, "a") == 0 && getRate(broker, "b") == RATE);
+          return loaded.size() == scenario.brokers.size();
+        },
+        RegisterCluster.TIMEOUT);
+  }
+
   private static List<AccessChange> setRates(int firstId, int endId) {
     return IntStream.range(firstId, endId)
         .mapToObj(id -> setRate(String.valueOf(id), RATE))
@@ -213,7 +314,11 @@ class StoredPolicyTest {
     final List<SimulatedBroker> brokers;
 
     Scenario(int brokerCount, int shardCount) {
-      setup = new RegisterCluster(SEED, brokerCount, shardCount, Settings.DEFAULTS);
+      this(brokerCount, shardCount, Settings.DEFAULTS);
+    }
+
+    Scenario(int brokerCount, int shardCount, Settings settings) {
+      setup = new RegisterCluster(SEED, brokerCount, shardCount, settings);
       brokers = List.copyOf(setup.cluster.getBrokers());
     }
 

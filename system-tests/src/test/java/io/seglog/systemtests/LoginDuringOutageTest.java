@@ -1,0 +1,111 @@
+package io.seglog.systemtests;
+
+import static io.seglog.systemtests.SecurityFiles.PASSWORD;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.cli.launcher.Ports;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logins after all five brokers have stopped, and two of the only shard's voters stay down. */
+class LoginDuringOutageTest {
+  private static final int BROKER_COUNT = 5;
+
+  /** Covers a failed read of the head and the following survey of the brokers. */
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(8);
+
+  private SecurityFiles files;
+  private TestCluster cluster;
+
+  @Test
+  void admitsUsersOfTheFilesOnlyWhileNothingWasEverStored(@TempDir Path directory)
+      throws Exception {
+    files = new SecurityFiles(directory).createDirectory();
+    files.addUser("alice", "allow alice describe cluster");
+    files.appendLines("access.conf", "allow bob alter cluster");
+    cluster =
+        new TestCluster(
+            BROKER_COUNT,
+            TestCluster.createOptions(
+                1, 1, Ports.findFreeBasePort(BROKER_COUNT), files.getBrokerSettings()));
+    try (TestCluster _ = cluster) {
+      cluster.startCluster();
+      List<Integer> voterIds =
+          cluster.getAdmin().describeCluster().join().getShards(0).getVoterIdsList();
+      List<Integer> stoppedIds = voterIds.subList(0, 2);
+      List<Integer> runningIds =
+          cluster.getBrokerIds().stream().filter(id -> !stoppedIds.contains(id)).toList();
+      List<Integer> restoredIds = runningIds.stream().filter(id -> !voterIds.contains(id)).toList();
+
+      cluster.killBrokers(cluster.getBrokerIds());
+      restoredIds.forEach(id -> runProgram("cp", "-a", getDataPath(id), getDataPath(id) + "-old"));
+      cluster.restartBrokers(runningIds);
+      waitForStatus(runningIds, "alice", 200);
+
+      cluster.restartBrokers(stoppedIds);
+      cluster.runCommand("user set bob", PASSWORD).requireSuccess();
+      cluster.runCommand("access add deny alice describe cluster").requireSuccess();
+      waitForStatus(cluster.getBrokerIds(), "alice", 403);
+      waitForStatus(cluster.getBrokerIds(), "bob", 200);
+
+      cluster.killBrokers(cluster.getBrokerIds());
+      for (int id : restoredIds) {
+        restoreOldDisk(id);
+      }
+      cluster.restartBrokers(runningIds);
+      requireDeferredLogins(runningIds);
+
+      cluster.runCommand("shard recover 0 --accept-data-loss").requireSuccess();
+      requireDeferredLogins(runningIds);
+
+      cluster.runCommand("access restore --accept-data-loss").requireSuccess();
+      waitForStatus(runningIds, "alice", 200);
+      waitForStatus(runningIds, "bob", 401);
+      cluster.requireNoUnexpectedExit();
+    }
+  }
+
+  private void requireDeferredLogins(List<Integer> brokerIds) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + OBSERVATION_TIME.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      for (String user : List.of("alice", "bob")) {
+        assertThat(brokerIds).as(user).map(id -> requestStatus(id, user)).containsOnly(503);
+      }
+      Thread.sleep(500);
+    }
+  }
+
+  private void waitForStatus(List<Integer> brokerIds, String user, int expectedStatus) {
+    TestCluster.waitUntil(
+        user + " gets status " + expectedStatus,
+        () -> brokerIds.stream().allMatch(id -> requestStatus(id, user) == expectedStatus));
+  }
+
+  private int requestStatus(int brokerId, String user) {
+    String output =
+        files
+            .requestPage(
+                cluster.readState().getBroker(brokerId), "/metrics", "-u", user + ":" + PASSWORD)
+            .output();
+    return Integer.parseInt(output.substring(output.lastIndexOf('=') + 1).strip());
+  }
+
+  private void restoreOldDisk(int brokerId) throws IOException {
+    String path = getDataPath(brokerId);
+    Files.move(Path.of(path), Path.of(path + "-new"));
+    Files.move(Path.of(path + "-old"), Path.of(path));
+  }
+
+  private String getDataPath(int brokerId) {
+    return cluster.readState().getBroker(brokerId).dataDir();
+  }
+
+  private static void runProgram(String... command) {
+    Programs.runProgram(new ProcessBuilder(command), "").requireSuccess();
+  }
+}
