@@ -2,6 +2,8 @@
 groups:
   - name: seglog
     rules:
+      - record: instance:seglog_append_duration_seconds:p99
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(seglog_append_duration_seconds_bucket[5m]))) > 0
       - alert: SeglogBrokerDown
         expr: up{job="seglog"} == 0
         for: 2m
@@ -80,3 +82,23 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot refresh the keys that sign tokens."}
+      - alert: SeglogSlowBroker
+        # The median is that of the brokers with appends, so an overload of all of them blames none.
+        expr: >-
+          instance:seglog_append_duration_seconds:p99 > 0.1
+          and instance:seglog_append_duration_seconds:p99 > 3 * scalar(quantile(0.5, instance:seglog_append_duration_seconds:p99))
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of appends on {{ $labels.instance }} is {{ $value | humanizeDuration }}, over three times the median of the brokers."}
+      - alert: SeglogTeamThrottled
+        expr: sum by (principal, client_id, quota) (rate(seglog_throttle_seconds_total[5m])) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.principal }}{{ $labels.client_id }} waits for its quota {{ $labels.quota }}."}
+      - alert: SeglogGroupLagging
+        expr: >-
+          sum by (group) (seglog_group_lag_records) > 10000
+          unless sum by (group) (seglog_group_lag_records) < sum by (group) (seglog_group_lag_records offset 5m)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Group {{ $labels.group }} is {{ $value }} records behind, and does not catch up."}

@@ -20,6 +20,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.connection.FrameMemory;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.kafka.connection.KafkaMetrics;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.kafka.connection.PauseDetector;
 import io.seglog.kafka.fetch.FetchHandler;
@@ -65,6 +66,7 @@ final class KafkaAdapter {
   private final MemoryBudget requestMemory;
   private final MemoryBudget smallProduceMemory;
   private final FrameMemory frameMemory;
+  private final KafkaMetrics metrics;
   private final TopicCatalog catalog;
   private final KnownRoutes knownRoutes;
   private final LoopAppenders appenders;
@@ -116,6 +118,7 @@ final class KafkaAdapter {
     clientLimiters = broker.access().getClientLimiters();
     registerTopicApis(registry, operations, metadata);
     environment = context.getEnvironment();
+    metrics = new KafkaMetrics(environment.metrics());
     connectionInitializer = configureSecurity(operations, metadata);
   }
 
@@ -146,7 +149,8 @@ final class KafkaAdapter {
             memoryBytes,
             requestMemory,
             smallProduceMemory,
-            frameMemory);
+            frameMemory,
+            metrics);
     handler.setNetwork(clientNetwork);
     handler.setQuotas(new ConnectionQuotas(clientLimiters));
     connections.add(handler);

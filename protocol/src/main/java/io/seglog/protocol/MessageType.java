@@ -63,6 +63,9 @@ public enum MessageType {
   // The stored access policy.
   FETCH_ACCESS(107),
 
+  // The lag of consumer groups.
+  LIST_COMMIT_OFFSETS(113),
+
   // Raft hosting.
   SHARD_MESSAGES(120),
   CLUSTER_PLAN(121),

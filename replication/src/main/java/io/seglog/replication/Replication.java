@@ -130,6 +130,11 @@ public final class Replication {
     leaders.visitActiveSegments(visitor, callback);
   }
 
+  /** Returns the commit offset of a segment that this loop writes, or -1. */
+  public long getCommitOffset(SegmentId segmentId) {
+    return leaders.getCommitOffset(segmentId);
+  }
+
   /** Refuses new batches of the topics with these name prefixes. The map must not change. */
   public void setQuotaRefusals(NavigableMap<String, Failure> refusalsByPrefix) {
     leaders.setQuotaRefusals(refusalsByPrefix);

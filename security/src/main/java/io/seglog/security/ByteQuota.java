@@ -25,6 +25,7 @@ public final class ByteQuota {
   private final @Nullable Principal principal;
   private final Supplier<@Nullable RateLimiter> limiterSource;
   private final LongAdder transferredBytes;
+  private final ThrottleMeter meter;
   private final Runnable resumeListener;
   private boolean suspended;
   private long resumeAtNanos;
@@ -35,11 +36,13 @@ public final class ByteQuota {
       @Nullable Principal principal,
       Supplier<@Nullable RateLimiter> limiterSource,
       LongAdder transferredBytes,
+      ThrottleMeter meter,
       Runnable resumeListener) {
     this.environment = environment;
     this.principal = principal;
     this.limiterSource = limiterSource;
     this.transferredBytes = transferredBytes;
+    this.meter = meter;
     this.resumeListener = resumeListener;
     takeTokens(0);
   }
@@ -87,7 +90,13 @@ public final class ByteQuota {
       if (principal != null) {
         principal.recordQuotaDelay();
       }
-      resumeAtNanos = environment.clock().getNanoTime() + delayNanos;
+      long nowNanos = environment.clock().getNanoTime();
+      long addedNanos = delayNanos - (suspended ? Math.max(0, resumeAtNanos - nowNanos) : 0);
+      // A new connection inherits a delay, but may never transfer anything.
+      if (tokenCount > 0 && addedNanos > 0) {
+        meter.addDelayNanos(addedNanos);
+      }
+      resumeAtNanos = nowNanos + delayNanos;
       if (!suspended) {
         suspended = true;
         environment.eventLoop().schedule(delayNanos, this::resumeIfDue);

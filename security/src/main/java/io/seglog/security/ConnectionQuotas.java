@@ -4,6 +4,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.RateLimiter;
 import io.seglog.security.policy.Quota;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Selects the byte quotas of one Kafka connection, by its principal and its latest client id. */
@@ -45,8 +46,8 @@ public final class ConnectionQuotas {
         resumeListener ->
             principal != null
                 ? principal.openWriteQuota(environment, () -> writeLimiter, resumeListener)
-                : new ByteQuota(
-                    environment, null, () -> writeLimiter, new LongAdder(), resumeListener),
+                : openClientQuota(
+                    environment, () -> writeLimiter, ThrottleMeter.WRITE_QUOTA, resumeListener),
         source);
   }
 
@@ -54,6 +55,15 @@ public final class ConnectionQuotas {
   public ByteQuota openReadQuota(Environment environment, Runnable resumeListener) {
     return principal != null
         ? principal.openReadQuota(environment, () -> readLimiter, resumeListener)
-        : new ByteQuota(environment, null, () -> readLimiter, new LongAdder(), resumeListener);
+        : openClientQuota(environment, () -> readLimiter, ThrottleMeter.READ_QUOTA, resumeListener);
+  }
+
+  private ByteQuota openClientQuota(
+      Environment environment,
+      Supplier<@Nullable RateLimiter> limiterSource,
+      String quotaName,
+      Runnable resumeListener) {
+    ThrottleMeter meter = ThrottleMeter.ofClient(environment.metrics(), () -> clientId, quotaName);
+    return new ByteQuota(environment, null, limiterSource, new LongAdder(), meter, resumeListener);
   }
 }

@@ -135,6 +135,7 @@ public final class Principal {
         this,
         () -> selectLimiter(override.get(), limiters.reads),
         readBytes,
+        ThrottleMeter.ofPrincipal(environment.metrics(), name, ThrottleMeter.READ_QUOTA),
         resumeListener);
   }
 
@@ -145,6 +146,7 @@ public final class Principal {
         this,
         () -> selectLimiter(override.get(), limiters.writes),
         writtenBytes,
+        ThrottleMeter.ofPrincipal(environment.metrics(), name, ThrottleMeter.WRITE_QUOTA),
         resumeListener);
   }
 

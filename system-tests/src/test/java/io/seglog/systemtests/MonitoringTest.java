@@ -2,6 +2,10 @@ package io.seglog.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.gson.Gson;
+import com.google.gson.JsonArray;
+import com.google.gson.JsonElement;
+import com.google.gson.JsonParser;
 import io.seglog.cli.launcher.Ports;
 import java.io.IOException;
 import java.net.Socket;
@@ -14,7 +18,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -23,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Reads the HTTP endpoints with an HTTP client and a real Prometheus. */
 class MonitoringTest {
   private static final Path ALERT_RULES = Programs.HOME.resolve("distribution/config/alerts.yml");
+  private static final Path DASHBOARD = ALERT_RULES.resolveSibling("grafana-dashboard.json");
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(3);
 
@@ -68,16 +76,59 @@ class MonitoringTest {
   }
 
   @Test
-  void exportsEveryMetricThatAnAlertUses() throws IOException {
+  void exportsEveryMetricThatAnAlertOrTheDashboardUses() throws IOException {
     List<String> names =
-        Pattern.compile("seglog_\\w+")
-            .matcher(Files.readString(ALERT_RULES))
+        Pattern.compile("(?<![:\\w])seglog_\\w+")
+            .matcher(Files.readString(ALERT_RULES) + Files.readString(DASHBOARD))
             .results()
-            .map(match -> "\n" + match.group())
+            .map(MatchResult::group)
             // Only a broker with OAuth exports this one, which KafkaLoginTest checks.
-            .filter(name -> !name.equals("\nseglog_security_jwks_stale"))
+            .filter(name -> !name.equals("seglog_security_jwks_stale"))
+            // These have no series yet, and SlowTeamTest checks them.
+            .filter(name -> !SlowTeamTest.METRIC_NAMES.contains(name))
             .toList();
-    assertThat(fetchPage(getUrl("/metrics"))).contains(names).doesNotContain("clicks");
+    String page = fetchPage(getUrl("/metrics"));
+    assertThat(names)
+        .hasSizeGreaterThan(30)
+        .allSatisfy(name -> assertThat(page).containsPattern("\n" + name + "[{ ]"));
+    assertThat(page).doesNotContain("clicks");
+  }
+
+  @Test
+  void dashboardHasOnlyValidQueries() throws IOException {
+    var rules = new ArrayList<Map<String, String>>();
+    for (JsonElement panel :
+        JsonParser.parseString(Files.readString(DASHBOARD))
+            .getAsJsonObject()
+            .getAsJsonArray("panels")) {
+      if (panel.getAsJsonObject().get("targets") instanceof JsonArray targets) {
+        for (JsonElement target : targets) {
+          String query = target.getAsJsonObject().get("expr").getAsString();
+          rules.add(
+              Map.of(
+                  "record",
+                  "query" + rules.size(),
+                  "expr",
+                  query.replace("$__rate_interval", "1m")));
+        }
+      }
+    }
+    Path file =
+        Files.writeString(
+            directory.resolve("queries.yml"),
+            new Gson()
+                .toJson(Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules)))));
+
+    assertThat(rules).hasSizeGreaterThan(15);
+    assertThat(runPromtool("check", "rules", file.toString()))
+        .contains("SUCCESS: " + rules.size() + " rules found");
+  }
+
+  @Test
+  void alertsNameOnlyThrottledTeamLaggingGroupAndSlowBroker() throws IOException {
+    Path file = Programs.HOME.resolve("system-tests/src/test/resources/alerts-test.yml");
+
+    assertThat(runPromtool("test", "rules", file.toString())).contains("SUCCESS");
   }
 
   @Test
@@ -118,6 +169,16 @@ class MonitoringTest {
     }
   }
 
+  private static String runPromtool(String... arguments) throws IOException {
+    Process process =
+        new ProcessBuilder(Stream.concat(Stream.of("promtool"), Stream.of(arguments)).toList())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.onExit().join().exitValue()).as(output).isZero();
+    return output;
+  }
+
   private static String getAddress() {
     return CLUSTER.readState().brokers().getFirst().httpAddress();
   }
@@ -127,7 +188,7 @@ class MonitoringTest {
   }
 
   /** Returns the status and the body, or the connection error. */
-  private static String fetchPage(String url) {
+  static String fetchPage(String url) {
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client
           .sendAsync(

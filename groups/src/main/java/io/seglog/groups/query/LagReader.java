@@ -24,6 +24,7 @@ import io.seglog.runtime.loop.FanOut;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -176,8 +177,7 @@ public final class LagReader {
       RangeLag.Builder range, RangeId rangeId, Consumer<Result<Long>> callback) {
     long endOffset = range.getEndOffset();
     long committedOffset = range.getCommittedOffset();
-    boolean mayHaveGap = endOffset >= Segments.MAX_RECORD_COUNT;
-    if (committedOffset >= endOffset || (range.hasCommittedOffset() && !mayHaveGap)) {
+    if (!needsBounds(range.hasCommittedOffset(), committedOffset, endOffset)) {
       callback.accept(Result.ofValue(endOffset - committedOffset));
       return;
     }
@@ -185,6 +185,21 @@ public final class LagReader {
         rangeId.toKey(),
         result ->
             callback.accept(result.map(page -> countOffsets(page, committedOffset, endOffset))));
+  }
+
+  /** Returns the lag that a description reports. {@code bounds} may have no segments. */
+  public static long countLag(SegmentPage bounds, OptionalLong committedOffset, long endOffset) {
+    long fromOffset = committedOffset.orElse(0);
+    return Math.max(
+        0,
+        needsBounds(committedOffset.isPresent(), fromOffset, endOffset)
+            ? countOffsets(bounds, fromOffset, endOffset)
+            : endOffset - fromOffset);
+  }
+
+  private static boolean needsBounds(boolean isCommitted, long committedOffset, long endOffset) {
+    boolean mayHaveGap = endOffset >= Segments.MAX_RECORD_COUNT;
+    return committedOffset < endOffset && (!isCommitted || mayHaveGap);
   }
 
   /** Counts the retained offsets in an interval that lie in no gap of an unclean seal. */

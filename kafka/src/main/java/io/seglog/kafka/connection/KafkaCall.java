@@ -87,8 +87,9 @@ public final class KafkaCall<R extends AbstractRequest> {
   public void sendResponse(ApiMessage response) {
     new AuthorizedOperations(connection.getAuthorizer()).addToResponse(request.data(), response);
     connection.getAudit().logResponse(request.data(), response);
-    connection.completeCall(
-        slot, connection.encodeResponse(header.correlationId(), response, getVersion()));
+    ByteBuf frame = connection.encodeResponse(header.correlationId(), response, getVersion());
+    connection.getMetrics().countErrors(header.apiKey(), response);
+    connection.completeCall(slot, frame);
   }
 
   /** Takes ownership of an encoded response, from {@link KafkaConnection#allocateFrame}. */
@@ -135,6 +136,7 @@ public final class KafkaCall<R extends AbstractRequest> {
 
   /** Fails a request whose response cannot express the failure. */
   public void closeConnection() {
+    connection.getMetrics().countDisconnect(header.apiKey());
     connection.close();
     skipResponse();
   }

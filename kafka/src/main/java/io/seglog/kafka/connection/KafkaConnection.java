@@ -82,6 +82,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private final Map<ApiKeys, Short> versionsByApi = new EnumMap<>(ApiKeys.class);
   private final Set<ApiKeys> refusedApis = EnumSet.noneOf(ApiKeys.class);
   private final Environment environment;
+  private final KafkaMetrics metrics;
   private final long startNanos;
   private final SendTimeBound sendTimeBound;
   private CallGuard guard = (_, handler) -> handler.run();
@@ -105,7 +106,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       long maxRequestHeapBytes,
       MemoryBudget requestMemory,
       MemoryBudget smallProduceMemory,
-      FrameMemory frameMemory) {
+      FrameMemory frameMemory,
+      KafkaMetrics metrics) {
+    this.metrics = metrics;
     this.requestMemory = requestMemory;
     this.connection = connection;
     this.registry = registry;
@@ -179,6 +182,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   public ConnectionQuotas getQuotas() {
     return requireNonNull(quotas);
+  }
+
+  public KafkaMetrics getMetrics() {
+    return metrics;
   }
 
   KafkaAudit getAudit() {
@@ -526,6 +533,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     profile = profile.refineByRequest(header, versionsByApi);
     sendTimeBound.recordRequest(slot, header.apiKey(), profile);
     selectQuotas(header);
+    metrics.countRequest(header.apiKey());
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
     try {

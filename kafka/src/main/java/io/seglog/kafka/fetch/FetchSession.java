@@ -46,6 +46,7 @@ final class FetchSession {
   private final FetchHandler handler;
   private final KafkaConnection connection;
   private final ByteQuota quota;
+  private final FetchTimer timer;
 
   private final long sessionNumber;
   private final int maxResponseBytes;
@@ -108,6 +109,7 @@ final class FetchSession {
             this::readIfPending);
     resultTask = new CoalescedTask(context.getEventLoop(), this::readIfPending);
     lastLeadershipCheckNanos = context.getNanoTime();
+    timer = new FetchTimer(context.getEnvironment().clock(), connection.getMetrics().getRequests());
     quota = connection.getQuotas().openReadQuota(context.getEnvironment(), advanceTask::requestRun);
   }
 
@@ -192,6 +194,7 @@ final class FetchSession {
 
   void addReadyPartition(SessionPartition partition) {
     readyPartitions.add(partition);
+    updateTimer();
     if (fetch != null && hasHadRound && pendingReads.hasPartition(partition.getKey())) {
       // The result of a read that a round has started must not wait for a second round.
       resultTask.requestRun();
@@ -281,7 +284,18 @@ final class FetchSession {
     fetch =
         new PendingFetch(
             context, call, maxResponseBytes, quota, pendingReads, advanceTask::requestRun);
+    updateTimer();
     checkLeadership();
+  }
+
+  private void updateTimer() {
+    boolean hasRead =
+        runningReaderCount > 0 || !readyPartitions.isEmpty() || !pendingReads.isEmpty();
+    if (fetch != null && hasRead && !quota.isSuspended()) {
+      timer.startTimer();
+    } else {
+      timer.cancelTimer();
+    }
   }
 
   /** The session counts its partitions, so a waiting request needs only its fixed-size fields. */
@@ -361,6 +375,7 @@ final class FetchSession {
       }
       return;
     }
+    updateTimer();
     List<SessionPartition> partitions = readyPartitions;
     readyPartitions = new ArrayList<>();
     var readsByReader = new LinkedHashMap<SessionReader, List<PartitionRead>>();
@@ -388,8 +403,13 @@ final class FetchSession {
     if (--runningReaderCount > 0) {
       return;
     }
+    if (pendingFetch.getSizeBytes() > 0) {
+      timer.recordDuration();
+    }
+    updateTimer();
     if (pendingFetch.isComplete() || partitionsByKey.isEmpty()) {
       fetch = null;
+      timer.endRequest(pendingFetch.getSizeBytes());
       pacing = !pendingFetch.hasMore() && pendingFetch.getSizeBytes() < MAX_PACED_RESPONSE_BYTES;
       pendingFetch.sendResponse(sessionId, partitionsByKey.values());
     }

@@ -19,6 +19,10 @@ final class PendingReads<K> {
     startNanosByPartition.putIfAbsent(partition, nowNanos);
   }
 
+  boolean isEmpty() {
+    return startNanosByPartition.isEmpty();
+  }
+
   boolean hasPartition(K partition) {
     return startNanosByPartition.containsKey(partition);
   }

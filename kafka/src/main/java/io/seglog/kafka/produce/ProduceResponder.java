@@ -9,6 +9,7 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.kafka.connection.KafkaMetrics;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
@@ -27,6 +28,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.ProduceResponse;
@@ -393,6 +395,8 @@ final class ProduceResponder {
     if (produce.mayReuseSequences()) {
       produce.recordSendResult(failedSends, retriedSends);
     }
+    KafkaMetrics metrics = connection.getMetrics();
+    metrics.getRequests().recordAppendNanos(produce.getElapsedNanos());
     if (call.getRequest().acks() != 0) {
       hints
           .getBrokers()
@@ -401,6 +405,7 @@ final class ProduceResponder {
       return;
     }
     if (failed) {
+      metrics.countErrors(ApiKeys.PRODUCE, produce.getResponse());
       // A full close would discard the batches that the producer has sent since.
       closeOutputBetweenRequests();
     }

@@ -72,7 +72,8 @@ class PeerCloseDeferralTest {
         LIMIT_BYTES,
         requestMemory,
         new MemoryBudget(LIMIT_BYTES),
-        frameMemory);
+        frameMemory,
+        new KafkaMetrics(environment.metrics()));
   }
 
   private static ByteBuf encodeUnacknowledgedProduce() {

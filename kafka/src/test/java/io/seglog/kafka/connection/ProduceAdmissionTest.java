@@ -117,7 +117,8 @@ class ProduceAdmissionTest {
         LIMIT_BYTES,
         requestMemory,
         smallProduceMemory,
-        frameMemory);
+        frameMemory,
+        new KafkaMetrics(environment.metrics()));
   }
 
   private static ByteBuf encodeProduce(int valueBytes) {

@@ -132,6 +132,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     return state.getHistoryBytes() + fence.getSizeBytes() + configChanges.getSizeBytes();
   }
 
+  ShardState getState() {
+    return state;
+  }
+
   TopicTable getTopics() {
     return state.getTopics();
   }

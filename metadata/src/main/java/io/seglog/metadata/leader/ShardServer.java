@@ -10,6 +10,7 @@ import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -125,6 +126,14 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   /** Returns the topics in the local replica of a shard, without confirming that it is current. */
   public Optional<TopicTable> findReplicaTopics(int shardId) {
     return Optional.ofNullable(shardsById.get(shardId)).map(HostedShard::getTopics);
+  }
+
+  /** Returns the applied states of the shards that this broker leads, which must not be changed. */
+  public List<ShardState> listLedStates() {
+    return shardsById.values().stream()
+        .filter(HostedShard::isLeader)
+        .map(HostedShard::getState)
+        .toList();
   }
 
   /** Returns the heap of the applied state of a shard's local replica, or 0 if there is none. */

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.shard.GroupRecord;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -85,8 +86,14 @@ final class GroupEntry {
 
   /** KafkaJS commits a negative offset to request a reset, so that does not count. */
   boolean hasOffset(int rangeIndex) {
+    return findOffset(rangeIndex).isPresent();
+  }
+
+  OptionalLong findOffset(int rangeIndex) {
     CommittedOffset offset = offsetsByRange.get(rangeIndex);
-    return offset != null && offset.getOffset() >= 0;
+    return offset == null || offset.getOffset() < 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(offset.getOffset());
   }
 
   /** Returns whether the entry holds nothing but its epoch. */

@@ -445,7 +445,11 @@ final class OffsetTable {
     return getEntriesByGroup(TopicId.fromKey(key.getTopicId())).get(key.getGroup());
   }
 
-  private Map<String, GroupEntry> getEntriesByGroup(TopicId topicId) {
+  List<TopicId> listTopicIds() {
+    return List.copyOf(entriesByTopic.keySet());
+  }
+
+  Map<String, GroupEntry> getEntriesByGroup(TopicId topicId) {
     return entriesByTopic.getOrDefault(topicId, Map.of());
   }
 

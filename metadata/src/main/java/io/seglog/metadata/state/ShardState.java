@@ -3,6 +3,7 @@ package io.seglog.metadata.state;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CheckReplica;
 import io.seglog.protocol.message.CommitOffsets;
@@ -122,6 +123,19 @@ public final class ShardState {
   /** Returns the groups and topics that have pending offsets. */
   public List<GroupTopic> listPendingEntries() {
     return offsets.listPendingEntries();
+  }
+
+  /** Returns the topics that groups use, in no particular order. */
+  public List<TopicId> listGroupTopicIds() {
+    return offsets.listTopicIds();
+  }
+
+  /** Returns one element per range, or none if the topic is gone or has no committed offset. */
+  public List<GroupPositions> listGroupPositions(TopicId topicId) {
+    Result<Topic> topic = getTopics().resolveTopic(topicId.toKey());
+    return topic.isFailure()
+        ? List.of()
+        : GroupPositions.listPositions(topic.getValue(), offsets.getEntriesByGroup(topicId));
   }
 
   /** Returns the transactions with pending offsets for {@code key}, the oldest first. */

@@ -20,6 +20,7 @@ import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RepairThrottle;
 import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.metrics.RequestMetrics;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcCall;
@@ -144,6 +145,7 @@ public final class SegmentReader {
 
   private void answerRead(
       RpcCall<ReadSegmentRequest, Empty> call, ReadSegmentRequest request, IntConsumer onSent) {
+    long startNanos = context.environment().clock().getNanoTime();
     localReader.readBatches(
         request,
         call.getChannel().getPeerBroker() == null ? MAX_CLIENT_QUEUE_NANOS : MAX_BROKER_QUEUE_NANOS,
@@ -160,6 +162,9 @@ public final class SegmentReader {
             ByteBuf batches = result.getValue();
             if (call.getChannel().getPeerBroker() == null) {
               batches = trimEmptyBatch(batches, request.getOffset());
+              RequestMetrics metrics = context.rpc().getRequestMetrics();
+              metrics.recordFetchNanos(context.environment().clock().getNanoTime() - startNanos);
+              metrics.addFetchedBytes(batches.readableBytes());
               context
                   .traffic()
                   .countSegmentRead(

@@ -15,6 +15,7 @@ import io.seglog.runtime.Address;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.MemoryBudget;
+import io.seglog.runtime.metrics.RequestMetrics;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import java.util.EnumMap;
@@ -58,6 +59,7 @@ public final class RpcNode {
   private final Set<RpcChannel> openChannels = new LinkedHashSet<>();
   private BiConsumer<MessageType, RpcCall<?, ?>> clientCallObserver = (_, _) -> {};
   private volatile @Nullable ReverseConnector reverseConnector;
+  private @Nullable RequestMetrics requestMetrics;
   private MemoryBudget requestMemory = new MemoryBudget(Long.MAX_VALUE);
 
   /** Creates a node that introduces itself with {@code localHello}, which is empty for a client. */
@@ -120,6 +122,14 @@ public final class RpcNode {
   /** {@code observer} sees each call of a peer that is no broker, before its guard does. */
   public void setClientCallObserver(BiConsumer<MessageType, RpcCall<?, ?>> observer) {
     clientCallObserver = observer;
+  }
+
+  /** Registers the metrics on first use, so that the nodes of clients add none. */
+  public RequestMetrics getRequestMetrics() {
+    if (requestMetrics == null) {
+      requestMetrics = new RequestMetrics(environment.metrics(), "native");
+    }
+    return requestMetrics;
   }
 
   public Environment getEnvironment() {
@@ -269,6 +279,16 @@ public final class RpcNode {
   public void close() {
     sweepTimer.cancel();
     closeChannels();
+  }
+
+  /** Counts the response to a client's request, or its {@link Failure}. */
+  void countClientAnswer(int typeCode, MessageLite answer) {
+    MessageType type = MessageType.findByCode(typeCode);
+    String api = type == null ? "UNKNOWN" : type.name();
+    getRequestMetrics().getRequestCounter(api).increment();
+    if (answer instanceof Failure failure) {
+      getRequestMetrics().countError(api, failure.getCode().name());
+    }
   }
 
   boolean isBroker() {

@@ -144,7 +144,7 @@ public final class HttpListener {
                   callback.accept(
                       Result.ofValue(
                           MetricsPage.captureMetrics(
-                              broker.controlLoop().environment().metrics()))),
+                              broker.controlLoop().environment().metrics(), principal))),
               MetricsPage::formatResponse);
       case "/metrics/usage" ->
           this.<UsageReport>queryControlLoop(

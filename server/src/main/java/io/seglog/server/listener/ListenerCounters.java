@@ -1,6 +1,9 @@
 package io.seglog.server.listener;
 
+import io.seglog.protocol.MessageType;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.metrics.RequestMetrics;
+import io.seglog.runtime.rpc.RpcNode;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The counters that all sessions of a data loop share. */
@@ -10,8 +13,15 @@ final class ListenerCounters {
   final LongAdder pushedBytes;
   final LongAdder uncachedReads;
   final LongAdder catchUpRedirects;
+  final LongAdder subscribeRequests;
+  final RequestMetrics requests;
+  final AppendTimer appendTimer;
 
-  ListenerCounters(Metrics metrics) {
+  ListenerCounters(RpcNode rpc) {
+    Metrics metrics = rpc.getEnvironment().metrics();
+    requests = rpc.getRequestMetrics();
+    subscribeRequests = requests.getRequestCounter(MessageType.SUBSCRIPTION_COMMAND.name());
+    appendTimer = new AppendTimer(rpc.getEnvironment().clock(), requests);
     invalidBatches =
         metrics.registerCounter("native_invalid_batches", "Native appends that failed validation.");
     appendPauses =

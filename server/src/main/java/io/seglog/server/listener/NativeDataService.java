@@ -42,7 +42,7 @@ public final class NativeDataService {
                 context.environment(),
                 2 * context.settings().getValue(ReplicationSettings.FRAME_INTERVAL),
                 MAX_PUSH_INTERVAL_NANOS));
-    counters = new ListenerCounters(context.environment().metrics());
+    counters = new ListenerCounters(context.rpc());
     subscriptionBudget =
         new SubscriptionBudget(
             Math.ceilDiv(

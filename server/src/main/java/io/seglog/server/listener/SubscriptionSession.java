@@ -51,6 +51,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
 
   private final SubscriptionBudget budget;
 
+  private final PushTimer pushTimer;
   private final MessageBatcher pushes;
   private final BrokerAnnouncer announcer;
   private final CoalescedTask pushTask;
@@ -78,7 +79,8 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     encodesAppendTime = AppendTimeEncoder.isNeededBy(channel.getPeerHello());
     this.counters = counters;
     EventLoop eventLoop = context.environment().eventLoop();
-    pushes = new MessageBatcher(pushExecutor, channel, MessageType.PUSH);
+    pushTimer = new PushTimer(pushExecutor, context.environment().clock(), counters.requests);
+    pushes = new MessageBatcher(pushTimer, channel, MessageType.PUSH);
     announcer = new BrokerAnnouncer(context.membership(), channel);
     pushTask = new CoalescedTask(eventLoop, this::pushReadySubscriptions);
     TopicAuthorizer authorizer = ClientGuard.findAuthorizer(channel);
@@ -93,6 +95,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
 
   @Override
   public void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
+    counters.subscribeRequests.increment();
     var subscription = new Subscription(subscriptionId, offset, isolation);
     if (subscriptionsById.putIfAbsent(subscriptionId, subscription) != null) {
       throw new MalformedDataException("subscriptionId=" + subscriptionId + " is in use");
@@ -165,6 +168,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       readySubscriptions.remove().pushCachedBatches();
     }
     counters.pushedBytes.add(unreportedBytes);
+    counters.requests.addFetchedBytes(unreportedBytes);
     unreportedBytes = 0;
   }
 
@@ -176,6 +180,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       quota.chargeBytes(sizeBytes);
     }
     unreportedBytes += sizeBytes;
+    pushTimer.recordBatches(sizeBytes);
   }
 
   private final class Subscription implements ReadableRange.Listener {
@@ -272,18 +277,21 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
     void startUncachedRead() {
       if (range != null && uncachedReads.tryReserveRead(this)) {
         counters.uncachedReads.increment();
+        long startNanos = channel.getEnvironment().clock().getNanoTime();
         reader.readBatches(
             range,
             nextOffset,
             isolation,
             limitReadBytes(MAX_UNCACHED_READ_BYTES),
-            this::handleUncachedRead);
+            result -> handleUncachedRead(result, startNanos));
       }
     }
 
     void endWithFailure(Failure failure) {
       if (!ended) {
         cancel();
+        counters.requests.countError(
+            MessageType.SUBSCRIPTION_COMMAND.name(), failure.getCode().name());
         announcer.announceBrokers(failure);
         SubscriptionFrames.writeFailed(pushes.beginEntry(), id, failure);
       }
@@ -330,7 +338,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       }
     }
 
-    private void handleUncachedRead(Result<ByteBuf> stored) {
+    private void handleUncachedRead(Result<ByteBuf> stored, long startNanos) {
       Result<ByteBuf> converted =
           range != null && precedesTransactionalBatch(range)
               ? stored.flatMap(batches -> NativeBatches.convertBatches(batches, nextOffset))
@@ -344,6 +352,7 @@ final class SubscriptionSession implements SubscriptionFrames.CommandHandler {
       } else if (range != null) {
         if (result.getValue().isReadable()) {
           pushBatches(result.getValue());
+          pushTimer.includeRead(startNanos);
         }
         scheduleUnlessAtEnd(range);
       }

@@ -18,6 +18,7 @@ import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.security.Principal;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
+import io.seglog.server.activity.LocalActivity;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ public final class UsageServices {
   private final UsageCollector collector;
   private final LocalUsage localUsage;
   private final QuotaMonitor quotas;
+  private final LocalActivity activity;
 
   private UsageServices(Broker broker) {
     Executor worker = broker.context().host().createWorker("usage");
@@ -38,6 +40,7 @@ public final class UsageServices {
     collector = new UsageCollector(broker.controlLoop(), worker);
     localUsage = new LocalUsage(broker, worker);
     quotas = new QuotaMonitor(broker, collector);
+    activity = new LocalActivity(broker);
   }
 
   public static void startServices(Broker broker) {
@@ -131,6 +134,9 @@ public final class UsageServices {
             .forEach(membership.getSettingTable()::storeSetting);
         call.sendResponse(UsageTables.getDefaultInstance());
       }
+      case ACTIVITY_QUERY ->
+          activity.reportActivity(
+              report -> call.sendResponse(UsageTables.newBuilder().setActivity(report).build()));
       case KIND_NOT_SET ->
           call.sendFailure(
               ErrorCode.UNSUPPORTED, "request kind is absent or unknown to this broker");

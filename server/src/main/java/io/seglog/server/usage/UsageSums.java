@@ -5,6 +5,7 @@ import io.seglog.protocol.UsageMeasure;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
+import io.seglog.server.activity.Activities;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -78,6 +79,10 @@ final class UsageSums {
           .setActiveSegmentDigest(merged.getActiveSegmentDigest() ^ part.getActiveSegmentDigest())
           .addAllMissingBrokerIds(part.getMissingBrokerIdsList())
           .addAllMissingShardIds(part.getMissingShardIdsList());
+    }
+    if (parts.stream().anyMatch(UsageTables::hasActivity)) {
+      merged.setActivity(
+          Activities.mergeActivities(parts.stream().map(UsageTables::getActivity).toList()));
     }
     return merged
         .setTopics(sumTables(parts, UsageTables::getTopics).rankRows(limit))
