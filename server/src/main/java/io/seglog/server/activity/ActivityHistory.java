@@ -64,7 +64,7 @@ public final class ActivityHistory {
   /** The millisecond keeps a timer that fires early on the wall clock out of the old window. */
   private void scheduleWindowEnd() {
     long delayMillis =
-        WINDOW_MILLIS + 1 - Math.floorMod(environment.clock().getEpochMillis(), WINDOW_MILLIS);
+        WINDOW_MILLIS + 1L - Math.floorMod(environment.clock().getEpochMillis(), WINDOW_MILLIS);
     environment.eventLoop().schedule(TimeUnit.MILLISECONDS.toNanos(delayMillis), this::endWindow);
   }
 
