@@ -141,7 +141,7 @@ public final class ScenarioCommand implements Callable<Integer> {
   @Option(names = NAMESPACE_OPTION, hidden = true)
   @Nullable Path namespaceDirectory;
 
-  @Spec CommandSpec command;
+  @Spec @Nullable CommandSpec command;
 
   @Option(
       names = "--ignore-misses",
@@ -219,7 +219,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("seglog-cluster-");
     var arguments = new ArrayList<>(NamespaceNetwork.UNSHARE_COMMAND);
     arguments.addAll(Programs.createJavaCommand(ScenarioCommand.class, "-XX:+UseZGC"));
-    arguments.addAll(command.commandLine().getParseResult().originalArgs());
+    arguments.addAll(Objects.requireNonNull(command).commandLine().getParseResult().originalArgs());
     arguments.add(NAMESPACE_OPTION + "=" + directory);
     Process process = new ProcessBuilder(arguments).redirectError(Redirect.INHERIT).start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
