@@ -117,6 +117,86 @@ final class SoleFollowerSafetyTest extends ActiveSegmentFixture {
     assertRecoveryWaitsFor(leader, newSegmentId, 2);
   }
 
+  @Test
+  void soleFollowerSealsSegmentThatNeverOpenedOnIt() {
+    SegmentId newSegmentId = openSegmentUnknownToSoleFollower();
+    leader.getMachine().cutPower();
+    startRecovery(first, newSegmentId);
+    cluster.runForMillis(2500);
+
+    assertThat(cluster.isSealed(newSegmentId)).isTrue();
+    assertThat(cluster.getShard().getRange(newSegmentId.rangeId()).getSealedEndOffset()).isZero();
+  }
+
+  /** The silent follower returns with the connection on which it is sent every batch. */
+  @Test
+  void leaderDoesNotCommitBeforeSoleFollowerHasOpened() {
+    cluster.blockLink(second, leader);
+    cluster.runForMillis(700);
+    cluster.blockLink(leader, first);
+    RangeId newRangeId = cluster.createRange();
+    List<Result<Long>> results = leader.startAppend(newRangeId, createBatch(0));
+    SegmentId newSegmentId = awaitOpeningAsSole(newRangeId);
+    cluster.getNetwork().unblockLink("broker2", "broker0");
+    cluster.runForMillis(300);
+
+    assertThat(second.getStoredEndOffset(newSegmentId)).isEqualTo(1);
+    assertThat(results).isEmpty();
+  }
+
+  @Test
+  void openingAsSoleIsRevokedOnceOtherFollowerHasOpened() {
+    cluster.blockLink(second, leader);
+    cluster.runForMillis(700);
+    RangeId newRangeId = cluster.createRange();
+    leader.startAppend(newRangeId, createBatch(0));
+    awaitOpeningAsSole(newRangeId);
+    cluster.getNetwork().healPartitions();
+    cluster.runForMillis(500);
+    cluster.blockLink(leader, first);
+    List<Result<Long>> results = leader.startAppend(newRangeId, createBatch(1));
+    cluster.runForMillis(50);
+
+    assertThat(leader.getMetric("replication_held_links")).isZero();
+    assertThat(results).singleElement().matches(Result::isSuccess);
+  }
+
+  @Test
+  void emptyReplicaIsNoQuorumAfterRevocation() {
+    holdLink(second);
+    RangeId newRangeId = cluster.createRange();
+    assertThat(leader.awaitAppend(newRangeId, createBatch(0)).getValue()).isZero();
+    SegmentId oldSegmentId = cluster.getActiveSegmentId(newRangeId);
+    leader.getReplication().rollRange(newRangeId, new RollTarget(leader.getId(), List.of()));
+    cluster.awaitSeal(oldSegmentId);
+    SegmentId newSegmentId = awaitOpeningAsSole(newRangeId);
+    resumeLinks();
+    cluster.runForMillis(200);
+    cluster.blockLink(leader, first);
+    assertThat(leader.awaitAppend(newRangeId, createBatch(1)).getValue()).isEqualTo(1);
+    leader.getMachine().cutPower();
+    second.setPaused(true);
+
+    assertRecoveryWaitsFor(second, newSegmentId, 2);
+  }
+
+  @Test
+  void oldDiskDoesNotCountAsUnopened() {
+    SimulatedDisk.Snapshot oldDisk = first.getDisk().createSnapshot();
+    holdLink(second);
+    RangeId newRangeId = cluster.createRange();
+    assertThat(leader.awaitAppend(newRangeId, createBatch(0)).getValue()).isZero();
+    SegmentId newSegmentId = awaitOpeningAsSole(newRangeId);
+    leader.setPaused(true);
+    first.getMachine().cutPower();
+    first.getDisk().restoreSnapshot(oldDisk);
+    first.restart();
+    startRecovery(first, newSegmentId);
+    cluster.runForMillis(3000);
+
+    assertRecoveryWaitsFor(leader, newSegmentId, 1);
+  }
+
   /** The follower has opened, fenced and deleted a replica, and no acknowledgement has left it. */
   @Test
   void resumeDoesNotReopenDroppedReplica() {
@@ -157,6 +237,22 @@ final class SoleFollowerSafetyTest extends ActiveSegmentFixture {
     assertThat(appendToCurrentLeader(1).getValue()).isEqualTo(1);
     assertThat(appendToCurrentLeader(2).getValue()).isEqualTo(2);
     assertThat(cluster.readLabels(rangeId)).isEqualTo(listLabels(3));
+  }
+
+  private SegmentId openSegmentUnknownToSoleFollower() {
+    holdLink(second);
+    cluster.blockLink(leader, first);
+    RangeId newRangeId = cluster.createRange();
+    leader.startAppend(newRangeId, createBatch(0));
+    return awaitOpeningAsSole(newRangeId);
+  }
+
+  private SegmentId awaitOpeningAsSole(RangeId openedRangeId) {
+    cluster.runUntil(() -> cluster.getShard().getRange(openedRangeId).hasActiveSegment());
+    if (!cluster.getShard().getRange(openedRangeId).getActiveSegment().getOpensWithSoleFollower()) {
+      throw new IllegalStateException("rangeId=" + openedRangeId + " has no sole follower");
+    }
+    return cluster.getActiveSegmentId(openedRangeId);
   }
 
   /** The second follower streams again, and the first seals before the REVOKE reaches it. */

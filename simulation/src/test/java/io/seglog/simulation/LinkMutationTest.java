@@ -61,6 +61,21 @@ final class LinkMutationTest {
             "return hasSoleReply() ||",
             "return hasSoleReply() || replies[1] == Reply.RESTARTED ||"),
         createMutation(
+            "leaderDoesNotCommitBeforeSoleFollowerHasOpened",
+            "leader/ReplicatedSegment",
+            "request.getState().getActiveSegment().getOpensWithSoleFollower()",
+            "false"),
+        createMutation(
+            "emptyReplicaIsNoQuorumAfterRevocation",
+            "follower/FollowerReplicas",
+            "opensAsSoleFollower(segment) && context.loop().store().findSegment(segmentId) == null",
+            "opensAsSoleFollower(segment)"),
+        createMutation(
+            "oldDiskDoesNotCountAsUnopened",
+            "recovery/FenceQuorum",
+            "return hasSoleReply() ||",
+            "return hasSoleReply() || replies[1] == Reply.RESTARTED ||"),
+        createMutation(
             "resumeDoesNotReopenDroppedReplica",
             "leader/FollowerLink",
             "slot.openSequence > response.getLastOpenSequence()",

@@ -11,8 +11,10 @@ final class ActiveSegment {
   private final long openedAtMillis;
   private final long packedReplicas;
   private final long[] incarnations;
+  private final boolean opensWithSoleFollower;
 
-  ActiveSegment(StorageTable storages, List<BrokerIdentity> replicas, long openedAtMillis) {
+  ActiveSegment(StorageTable storages, List<BrokerIdentity> replicas, boolean opensWithSoleFollower, long openedAtMillis) {
+    this.opensWithSoleFollower = opensWithSoleFollower;
     this.storages = storages;
     this.openedAtMillis = openedAtMillis;
     packedReplicas = storages.packReplicas(replicas);
@@ -34,6 +36,7 @@ final class ActiveSegment {
         SegmentInfo.newBuilder()
             .setEpoch(epoch)
             .setBaseOffset(baseOffset)
+            .setOpensWithSoleFollower(opensWithSoleFollower)
             .setOpenedAtMillis(openedAtMillis);
     List<BrokerIdentity> replicas = storages.unpackReplicas(packedReplicas);
     for (int index = 0; index < incarnations.length; index++) {

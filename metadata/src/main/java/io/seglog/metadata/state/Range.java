@@ -8,6 +8,7 @@ import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.Seal;
+import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicConfig;
@@ -54,7 +55,7 @@ public final class Range {
     if (record.hasActiveSegment()) {
       SegmentInfo segment = record.getActiveSegment();
       activeSegment =
-          new ActiveSegment(storages, segment.getReplicasList(), segment.getOpenedAtMillis());
+          new ActiveSegment(storages, segment.getReplicasList(), segment.getOpensWithSoleFollower(), segment.getOpenedAtMillis());
     }
     if (record.hasChain()) {
       chain = new SegmentChain(storages, record.getChain());
@@ -214,9 +215,10 @@ public final class Range {
         Expiry.computeExpiryMillis(timeMillis, seal.getProducerStateLifetimeMillis());
   }
 
-  void startActiveEpoch(StorageTable storages, List<BrokerIdentity> replicas, long timeMillis) {
+  void startActiveEpoch(StorageTable storages, SealAndOpen request, long timeMillis) {
+    List<BrokerIdentity> replicas = request.getSuccessorReplicasList();
     startIdleEpoch(replicas.getFirst().getBrokerId());
-    activeSegment = new ActiveSegment(storages, replicas, timeMillis);
+    activeSegment = new ActiveSegment(storages, replicas, request.getOpensWithSoleFollower(), timeMillis);
   }
 
   void startIdleEpoch(int newLeaderId) {

@@ -92,7 +92,7 @@ final class RangeCommands {
     } else if (openError != null) {
       range.startIdleEpoch(successor.getFirst().getBrokerId());
     } else {
-      range.startActiveEpoch(storages, successor, context.timeMillis());
+      range.startActiveEpoch(storages, request, context.timeMillis());
       context.listener().onSegmentOpened(successor.getFirst());
     }
     if (context.version() >= TRIMMED_SEAL_COMMAND_VERSION

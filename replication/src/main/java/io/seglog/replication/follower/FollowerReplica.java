@@ -43,7 +43,7 @@ final class FollowerReplica {
   boolean fenced;
 
   /**
-   * Set from a {@code SOLE} entry to a {@code REVOKE}: the leader commits only with this replica,
+   * Set from a {@code SOLE} entry, or an opening as the sole follower, to a {@code REVOKE}: the leader commits only with this replica,
    * and has synced each of its batches.
    */
   boolean sole;

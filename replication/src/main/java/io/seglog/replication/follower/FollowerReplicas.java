@@ -17,6 +17,7 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.ResumeLinkRequest;
 import io.seglog.protocol.message.ResumeLinkResponse;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReadableRange;
 import io.seglog.replication.peer.PeerContext;
@@ -286,6 +287,14 @@ public final class FollowerReplicas {
     return replica != null && replica.isSole();
   }
 
+  /**
+   * Returns whether a fenced segment has never opened on this incarnation, which is its sole
+   * follower from the start. The leader can then neither commit a batch nor revoke that role.
+   */
+  public boolean isUnopenedSoleFollower(SegmentId segmentId, SegmentInfo segment) {
+    return opensAsSoleFollower(segment) && context.loop().store().findSegment(segmentId) == null;
+  }
+
   /** Adds a batch that recovery has copied to a fenced replica. */
   public void appendCopiedBatch(StoredSegment stored, BatchView batch) {
     FollowerReplica replica = findReplica(stored.getSegmentId());
@@ -358,11 +367,17 @@ public final class FollowerReplicas {
         context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
     var replica = new FollowerReplica(state, stored, stream, slot, context.ticker());
     replica.catchingUp = catchingUp;
+    replica.sole = opensAsSoleFollower(state.getActiveSegment());
     replicasByRange.put(segmentId.rangeId(), replica);
     replica.producers.attachUsage(producerUsage);
     producerUsage.addSnapshotBytes(replica.snapshotBytes);
     followedRanges.addReplica(replica);
     return replica;
+  }
+
+  private boolean opensAsSoleFollower(SegmentInfo segment) {
+    return segment.getOpensWithSoleFollower()
+        && segment.getReplicas(1).equals(context.loop().identity());
   }
 
   private @Nullable FollowerReplica findReplica(SegmentId segmentId) {

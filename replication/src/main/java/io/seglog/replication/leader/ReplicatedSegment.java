@@ -85,8 +85,18 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
       liveMask |= getBit(link);
       streamingMask |= link.isStreaming() ? getBit(link) : 0;
     }
-    if (streamingMask != liveMask) {
+    if (request.getState().getActiveSegment().getOpensWithSoleFollower()) {
+      // The OPEN entry is the mark.
+      soleBit = FIRST_BIT;
+    } else if (streamingMask != liveMask) {
       declareSoleFollower();
+    }
+  }
+
+  /** Records that a follower which has missed no batch has acknowledged the opening. */
+  void onFollowerOpened(FollowerLink link) {
+    if (soleBit != getBit(link)) {
+      revokeSoleFollower();
     }
   }
 
@@ -202,6 +212,10 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
   /** Records the durable end of a catch-up, and asks the sole follower to drop its mark. */
   void onFollowerCurrent(FollowerLink link, long durableOffset) {
     onFollowerDurable(link, durableOffset);
+    revokeSoleFollower();
+  }
+
+  private void revokeSoleFollower() {
     if (frozen || soleBit == 0 || Integer.bitCount(streamingMask) < 2) {
       return;
     }

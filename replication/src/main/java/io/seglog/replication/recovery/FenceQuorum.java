@@ -59,7 +59,7 @@ final class FenceQuorum {
     endOffsets[index] = Math.max(baseOffset, reply.endOffset());
   }
 
-  /** Records that the original at {@code index} had a {@code SOLE} mark when it replied. */
+  /** Records that the original at {@code index} was the sole follower when it replied. */
   void recordSoleFollower(int index) {
     soleIndex = index;
   }

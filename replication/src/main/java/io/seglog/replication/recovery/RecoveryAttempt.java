@@ -84,7 +84,8 @@ final class RecoveryAttempt {
             index,
             recoveries.tails.describeReplica(segmentId),
             recoveries.isDirectoryProvisional());
-        if (recoveries.followers.isSoleFollower(segmentId)) {
+        if (recoveries.followers.isSoleFollower(segmentId)
+            || recoveries.followers.isUnopenedSoleFollower(segmentId, state.getActiveSegment())) {
           quorum.recordSoleFollower(index);
         }
       } else if (linkReply != null && linkReply.broker().equals(replica)) {
