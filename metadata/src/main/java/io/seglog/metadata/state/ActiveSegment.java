@@ -13,7 +13,11 @@ final class ActiveSegment {
   private final long[] incarnations;
   private final boolean opensWithSoleFollower;
 
-  ActiveSegment(StorageTable storages, List<BrokerIdentity> replicas, boolean opensWithSoleFollower, long openedAtMillis) {
+  ActiveSegment(
+      StorageTable storages,
+      List<BrokerIdentity> replicas,
+      boolean opensWithSoleFollower,
+      long openedAtMillis) {
     this.opensWithSoleFollower = opensWithSoleFollower;
     this.storages = storages;
     this.openedAtMillis = openedAtMillis;

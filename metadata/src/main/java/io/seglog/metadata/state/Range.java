@@ -55,7 +55,11 @@ public final class Range {
     if (record.hasActiveSegment()) {
       SegmentInfo segment = record.getActiveSegment();
       activeSegment =
-          new ActiveSegment(storages, segment.getReplicasList(), segment.getOpensWithSoleFollower(), segment.getOpenedAtMillis());
+          new ActiveSegment(
+              storages,
+              segment.getReplicasList(),
+              segment.getOpensWithSoleFollower(),
+              segment.getOpenedAtMillis());
     }
     if (record.hasChain()) {
       chain = new SegmentChain(storages, record.getChain());
@@ -218,7 +222,8 @@ public final class Range {
   void startActiveEpoch(StorageTable storages, SealAndOpen request, long timeMillis) {
     List<BrokerIdentity> replicas = request.getSuccessorReplicasList();
     startIdleEpoch(replicas.getFirst().getBrokerId());
-    activeSegment = new ActiveSegment(storages, replicas, request.getOpensWithSoleFollower(), timeMillis);
+    activeSegment =
+        new ActiveSegment(storages, replicas, request.getOpensWithSoleFollower(), timeMillis);
   }
 
   void startIdleEpoch(int newLeaderId) {

@@ -43,8 +43,8 @@ final class FollowerReplica {
   boolean fenced;
 
   /**
-   * Set from a {@code SOLE} entry, or an opening as the sole follower, to a {@code REVOKE}: the leader commits only with this replica,
-   * and has synced each of its batches.
+   * Set from a {@code SOLE} entry, or an opening as the sole follower, to a {@code REVOKE}: the
+   * leader commits only with this replica, and has synced each of its batches.
    */
   boolean sole;
 
