@@ -89,6 +89,9 @@ public class BrokerLink {
   private int failedProbeCount;
   private long nextProbeNanos;
 
+  /** The end of the last outage in which the broker was silent for more than one probe. */
+  private @Nullable Long returnNanos;
+
   protected BrokerLink(ClientContext context, Endpoint endpoint) {
     this.context = context;
     this.endpoint = endpoint;
@@ -189,6 +192,11 @@ public class BrokerLink {
   /** Returns whether the broker has sent nothing since the idle timeout closed its connection. */
   final boolean isUnconfirmedSinceIdleTimeout() {
     return closedWhileIdle && !hasAnswered();
+  }
+
+  /** Returns whether a silence that is long enough for a failover has ended after {@code nanos}. */
+  final boolean hasReturnedSince(long nanos) {
+    return returnNanos != null && returnNanos - nanos > 0;
   }
 
   /** Opens a connection and pings the broker. Returns false if a connection exists. */
@@ -382,6 +390,9 @@ public class BrokerLink {
     if (failedProbeCount == 0 && outage != null && outage.getCode() == ErrorCode.TIMEOUT) {
       silenceLimitTicks = Math.min(MAX_SILENCE_LIMIT_TICKS, silenceLimitTicks * 3 / 2);
       context.getFalseTimeouts().addEvent();
+    }
+    if (failedProbeCount > 0 && outage != null && outage.getCode() == ErrorCode.TIMEOUT) {
+      returnNanos = getNanoTime();
     }
     probing = false;
     outage = null;

@@ -53,6 +53,9 @@ public final class RangeRoute {
 
   private int refusalCount;
 
+  /** When the route was last learned, or checked with a follower. */
+  private long checkedNanos;
+
   private boolean deleted;
   private boolean verifyingLeader;
 
@@ -62,6 +65,7 @@ public final class RangeRoute {
     this.rangeId = rangeId;
     this.route = route;
     epoch = route.getEpoch();
+    checkedNanos = getNanoTime();
   }
 
   public RangeId getRangeId() {
@@ -98,6 +102,7 @@ public final class RangeRoute {
     if (newRoute.getEpoch() >= epoch) {
       route = newRoute;
       epoch = newRoute.getEpoch();
+      checkedNanos = getNanoTime();
     }
   }
 
@@ -110,6 +115,10 @@ public final class RangeRoute {
     L availableLeaderLink = leaderLink != null && leaderLink.checkAvailable() ? leaderLink : null;
     boolean skipsLeader = leaderRefused;
     leaderRefused = false;
+    if (availableLeaderLink != null && predatesReturn(availableLeaderLink)) {
+      skipsLeader = true;
+      checkedNanos = getNanoTime();
+    }
     if (availableLeaderLink != null && !skipsLeader) {
       availableLeaderLink.markServingOtherRange();
       if (availableLeaderLink.isUnconfirmedSinceIdleTimeout()) {
@@ -139,6 +148,14 @@ public final class RangeRoute {
       topic.requestLookup();
     }
     return link;
+  }
+
+  /**
+   * Returns whether the broker of {@code link} has returned from an outage since this route was
+   * learned. A follower has probably taken over, and a returned leader needs seconds to find out.
+   */
+  public boolean predatesReturn(BrokerLink link) {
+    return link.hasReturnedSince(checkedNanos);
   }
 
   /** Returns the link to this range's data loop on a broker, if it is known and available. */
@@ -212,7 +229,8 @@ public final class RangeRoute {
             BACKOFF.computeDelayNanos(
                 failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
       }
-      leaderRefused = failure.getCode() == ErrorCode.RANGE_UNAVAILABLE && refusalCount++ == 0;
+      boolean refused = failure.getCode() == ErrorCode.RANGE_UNAVAILABLE || failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
+      leaderRefused = refused && refusalCount++ == 0;
       if (isLookupNeeded(failure)) {
         skippedFollowerCount++;
         topic.requestLookup();
@@ -244,6 +262,10 @@ public final class RangeRoute {
         leaderLink.disconnect();
       }
     });
+  }
+
+  private long getNanoTime() {
+    return context.getEnvironment().clock().getNanoTime();
   }
 
   private boolean isLookupNeeded(Failure failure) {
