@@ -20,6 +20,9 @@ public final class BackgroundBudget {
   /** A shard read with its share of a request, on all brokers. */
   public static final long READ_COST_NANOS = 150_000;
 
+  /** One read of missed batches, and their write on the returned follower. */
+  public static final long CATCH_UP_COST_NANOS = 200_000;
+
   /** A replica's update with its share of a Raft entry. */
   public static final long UPDATE_COST_NANOS = 250_000;
 

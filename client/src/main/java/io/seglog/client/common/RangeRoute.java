@@ -229,7 +229,9 @@ public final class RangeRoute {
             BACKOFF.computeDelayNanos(
                 failureCount / RETRIES_PER_DOUBLING, failure, context.getEnvironment().random());
       }
-      boolean refused = failure.getCode() == ErrorCode.RANGE_UNAVAILABLE || failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
+      boolean refused =
+          failure.getCode() == ErrorCode.RANGE_UNAVAILABLE
+              || failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
       leaderRefused = refused && refusalCount++ == 0;
       if (isLookupNeeded(failure)) {
         skippedFollowerCount++;

@@ -185,7 +185,10 @@ final class RangeWriter extends BatchQueue {
   /** Keeps the link while batches are in flight, so that a later batch cannot overtake them. */
   private @Nullable AppendLink selectLink() {
     if (inFlightCount == 0
-        && (link == null || linkRouteEpoch != route.getEpoch() || !link.checkAvailable() || route.predatesReturn(link))) {
+        && (link == null
+            || linkRouteEpoch != route.getEpoch()
+            || !link.checkAvailable()
+            || route.predatesReturn(link))) {
       link = route.selectLink(context.links());
       linkRouteEpoch = route.getEpoch();
     }

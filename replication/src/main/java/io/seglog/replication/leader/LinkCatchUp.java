@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.peer.ReplicationFrames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,7 +14,8 @@ import java.util.Queue;
 /**
  * Sends a returned follower the batches that it missed, which it reads from the local store. The
  * segments take turns, and each rejoins the stream of appends when a read reaches its end. Memory
- * is bounded by a window, and the rate by a budget that follows the rate of appends.
+ * is bounded by a window, and the rate by a budget that follows the rate of appends. Reads also
+ * take from the {@link BackgroundBudget}.
  */
 final class LinkCatchUp {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -27,6 +29,8 @@ final class LinkCatchUp {
 
   private final FollowerLink link;
   private final LinkConnection connection;
+  private final BackgroundBudget cpuBudget;
+  private final Runnable readTask = this::startReads;
   private final int chunkBytes;
   private final Queue<LinkSlot> waitingSlots = new ArrayDeque<>();
 
@@ -60,7 +64,12 @@ final class LinkCatchUp {
   }
 
   /** The window stays below {@code backpressureBytes}, at which a link slows the producers. */
-  LinkCatchUp(FollowerLink link, LinkConnection connection, long backpressureBytes) {
+  LinkCatchUp(
+      FollowerLink link,
+      LinkConnection connection,
+      BackgroundBudget cpuBudget,
+      long backpressureBytes) {
+    this.cpuBudget = cpuBudget;
     this.link = link;
     this.connection = connection;
     chunkBytes = Math.clamp(backpressureBytes / (2 * CHUNKS_PER_WINDOW), 1, MAX_CHUNK_BYTES);
@@ -102,10 +111,15 @@ final class LinkCatchUp {
         && !waitingSlots.isEmpty()
         && budgetBytes > 0
         && unacknowledgedBytes / chunkBytes + readCount < CHUNKS_PER_WINDOW) {
+      if (!cpuBudget.hasBalance()) {
+        cpuBudget.requestTurn(readTask);
+        break;
+      }
       LinkSlot slot = waitingSlots.remove();
       if (!tryComplete(slot)) {
         readCount++;
         budgetBytes -= READ_COST_BYTES;
+        cpuBudget.chargeWork(BackgroundBudget.CATCH_UP_COST_NANOS);
         slot.segment
             .getStored()
             .readBatches(

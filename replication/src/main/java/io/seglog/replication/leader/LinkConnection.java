@@ -102,6 +102,10 @@ final class LinkConnection {
     return commitNotices != null;
   }
 
+  boolean isFollowerSuspected() {
+    return silentTicks >= context.timeouts().getSuspicionTicks();
+  }
+
   boolean isAwaitingFollower() {
     return !unacknowledgedEntries.isEmpty() || !roundTrips.isEmpty();
   }
@@ -270,7 +274,7 @@ final class LinkConnection {
       // The seals of this broker's segments would wait behind those frames.
       return "its frames wait for the local store, which has health=" + health;
     }
-    if (silentTicks >= timeouts.getSuspicionTicks()) {
+    if (isFollowerSuspected()) {
       context.health().reportSilence(link.getFollower());
     }
     return null;
