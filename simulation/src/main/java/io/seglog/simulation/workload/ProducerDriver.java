@@ -41,6 +41,9 @@ final class ProducerDriver {
   }
 
   void sendRecords() {
+    if (!workload.tryStartSend()) {
+      return;
+    }
     WorkloadTopic topic = workload.drawSkewedTopic();
     for (long i = workload.sampler.drawLogUniform(1, 4); i > 0; i--) {
       sendRecord(topic, topic.drawRange());

@@ -19,6 +19,10 @@ import java.util.function.BiConsumer;
 public final class Workload {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
   private static final int CLIENTS_PER_CHURNING_CLIENT = 32;
+
+  /** Keeps the stored bytes within what the lowest drawn repair rate moves in a minute. */
+  private static final long LARGE_SEND_INTERVAL_NANOS = 100_000_000;
+
   private static final int MAX_SHORT_LIVED_PRODUCER_COUNT = 3000;
 
   final ClusterAccess cluster;
@@ -30,6 +34,8 @@ public final class Workload {
   private final Set<Integer> shiftedBrokerIds = new HashSet<>();
   private final ClientContext verifierClient;
   private final AdminDriver verifierAdmin;
+  private final long minSendIntervalNanos;
+  private long nextSendNanos = Long.MIN_VALUE;
   private int shortLivedProducerCount;
   private boolean running;
 
@@ -45,6 +51,7 @@ public final class Workload {
   /** With {@code hasLargeValues}, every second topic has only large values. */
   public Workload(ClusterAccess cluster, String topicPrefix, boolean hasLargeValues) {
     this.cluster = cluster;
+    minSendIntervalNanos = hasLargeValues ? LARGE_SEND_INTERVAL_NANOS : 0;
     sampler = cluster.getSampler();
     monitor = new OperationMonitor(cluster);
     topics.add(
@@ -179,6 +186,16 @@ public final class Workload {
   /** Prefers the first topics, so that some ranges are busy and others mostly idle. */
   WorkloadTopic drawSkewedTopic() {
     return topics.get(sampler.drawInteger(0, sampler.drawInteger(0, topics.size() - 1)));
+  }
+
+  /** Returns whether a producer may send random records now. */
+  boolean tryStartSend() {
+    long nowNanos = cluster.getNanoTime();
+    if (nowNanos < nextSendNanos) {
+      return false;
+    }
+    nextSendNanos = nowNanos + minSendIntervalNanos;
+    return true;
   }
 
   boolean areWallClocksReliable() {
