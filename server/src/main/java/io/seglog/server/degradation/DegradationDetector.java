@@ -28,6 +28,9 @@ public final class DegradationDetector {
   /** Each of three observers is called before its pooled connection is idle for 30 s. */
   private static final long SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
+  /** Keeps a verdict within 10 s even if earlier delays have raised the tolerated one. */
+  private static final long SLOW_LINK_SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** The pause between measurements of a broker that is degraded or unconnectable. */
   private static final long MEASUREMENT_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
 
@@ -124,6 +127,7 @@ public final class DegradationDetector {
 
   private void startMeasurementIfDue() {
     long pauseNanos = clock.getNanoTime() - lastEndNanos;
+    boolean hasSlowLink = linkDelayNanos > 0;
     if (state.getDegradation() != null || panel.hasMajority(ObserverHistory::isUnconnectable)) {
       if (pauseNanos >= MEASUREMENT_PAUSE_NANOS) {
         measureBroker();
@@ -132,8 +136,8 @@ public final class DegradationDetector {
         && (double) linkDelayNanos > LINK_DELAY_GROWTH * (double) toleratedLinkDelayNanos) {
       startSeries();
       measureBroker();
-    } else if (pauseNanos >= SCREENING_INTERVAL_NANOS) {
-      boolean hasSlowLink = linkDelayNanos > 0;
+    } else if (pauseNanos
+        >= (hasSlowLink ? SLOW_LINK_SCREENING_INTERVAL_NANOS : SCREENING_INTERVAL_NANOS)) {
       startSeries();
       panel.screenBroker(
           /* singleProbe= */ !hasSlowLink,

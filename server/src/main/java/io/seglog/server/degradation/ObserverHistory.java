@@ -14,6 +14,14 @@ final class ObserverHistory {
   static final int SAMPLE_COUNT = 3;
   private static final int SLOW_FACTOR = 3;
 
+  /**
+   * References this slow are overloaded. A little more load then multiplies a broker's delay, and
+   * its handover would only deepen their overload.
+   */
+  private static final long OVERLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int SLOW_FACTOR_IN_OVERLOAD = 10;
+
   /** A permanently longer route becomes the distance at this rate per measurement. */
   private static final long DISTANCE_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
@@ -137,6 +145,7 @@ final class ObserverHistory {
   }
 
   private static boolean exceedsReference(long delayNanos, long referenceNanos) {
-    return delayNanos > SLOW_FACTOR * referenceNanos + Membership.MIN_SLOW_DELAY_NANOS;
+    int factor = referenceNanos > OVERLOAD_DELAY_NANOS ? SLOW_FACTOR_IN_OVERLOAD : SLOW_FACTOR;
+    return delayNanos > factor * referenceNanos + Membership.MIN_SLOW_DELAY_NANOS;
   }
 }

@@ -162,6 +162,21 @@ class GrayFailureTest {
     assertThat(workload.listDegradedIds()).isEqualTo(slowIds);
   }
 
+  /** After the common delay, the fault's own is too short to start a measurement at once. */
+  @Test
+  void degradesBrokerWithinTenSecondsAfterAllWereSlower() {
+    var workload = new Workload(6);
+    workload.listBrokers().forEach(broker -> setDiskLatency(broker, Duration.ofMillis(200)));
+    workload.runLoad(6);
+    workload.listBrokers().forEach(broker -> setDiskLatency(broker, Duration.ofMillis(1)));
+    SimulatedBroker slowBroker = workload.findBusiestLeader();
+
+    Fault.LINK_DELAY.injection.accept(slowBroker);
+    workload.runLoad(10);
+
+    assertThat(workload.listDegradedIds()).containsExactly(slowBroker.getId());
+  }
+
   @Test
   void blamesNoBrokerForDatacenterOutageOrItsReturn() {
     var workload = new Workload(9);
