@@ -38,3 +38,32 @@ The last two ran beside builds that delayed all brokers, so they show only the v
 - The disk's write probe was timed on its worker, where simulated time stands still. It is now its own task, timed on the loop.
 - A broker forgot that it was unconnectable when only one observer remained, just when its shard peers needed that flag to answer on its own connection.
 - With three brokers, one crashed and one unconnectable, the shard now keeps its quorum. Appends still stall, presumably because recoveries and new links dial the unconnectable broker.
+
+## Independent check
+
+A model that wrote none of this read the change, swept simulator seeds, and ran real brokers on 6 cores of a host with load averages of 30 to 150.
+
+| Finding | Evidence | Change | After |
+|---|---|---|---|
+| Two slow brokers of one data center were each other's reference | Nine brokers: 5 of 6 were not degraded after 15 s | An observer changes a reference that alone masks the subject | All within 20 s, in 24 runs |
+| Behind a narrow link, appends waited up to 17 s beyond the handover | The test had passed by its seed: 6 of 16 other runs failed, and 12 of 24 once the simulated link was shared per stream. Three real brokers had a p99 of 233 ms from 10 to 20 s. | The broker disconnects its native producers, whose backlog hid the redirects | 0 of 32 fail with the shared link. The former single queue, which also kept the frames of closed connections, still fails 2 of 32. |
+| With all brokers saturated, one was blamed | 7 of 30 seeds, for example at 1,460 ms against 381 | A factor of 10 above references of 100 ms | 0 of 40 |
+| After a common delay, a fault waited for the screening of every 8 s | Real verdicts after 13 and 20 s; 8 of 8 seeds missed 10 s | Screening every 3 s while a link is slow | 1 of 8 seeds misses it |
+| In a one-way cut, a native consumer was 13 s late | The cut broker hears no gossip, so it has no observers and is never degraded. The shards reassigned its idle ranges, and their notices were dropped. | It polls those ranges, and fails their readers if it cannot | 2.1 s on real brokers |
+| An unconnectable broker and a crash stopped appends | [Its own entry](bugs/operator-unconnectable-broker-leaves-two-replicas.md) | Reverse connections | The longest real append took 114 ms. With TLS, all 800 records were read. |
+
+Dropping `RouteChecker`'s trust in a pushing leader was rejected by calculation: a consumer needs up to 10 s to find a range quiet. Polling alone failed 1 of 8 seeds, in which the cut broker could not reach one shard.
+
+No real broker was blamed in a rolling restart, at 27 times the steady rate, or in `bin/scenario steady overload`. In simulated clusters of 30, 100 and 250 brokers, only the one with packet loss was, after 8 to 12 measurements in all.
+
+| Real fault, six brokers, before the last two changes | Verdict after | p99 in ms: control; 10 to 20 s; 20 to 30 s |
+|---|---|---|
+| Stopped for 150 of every 200 ms | 4 s; 13 s | 16, 69, 10; 96, 399, 89 |
+| 5% loss | 20 s; 5 s | 17, 388, 53; 14, 78, 31 |
+
+These miss twice the control's p99 after 10 s. The host's load moved the control itself between 14 and 96 ms, so the runs cannot show how much of that is the product's.
+
+**Eight data loops on few cores.** Three cold brokers on 4 shared cores got 60,000 records/s for 15 s. Of 900,000 records, 237,000 to 628,000 were acknowledged in four runs, and 593,000 and 894,000 with 0.3.
+One loop gave 177,000 and 895,000, so the loop count is not the only cause. Without thread priorities it was 408,000 and 867,000. That spread decides nothing, and needs an idle host.
+
+Not checked: the heap of a real broker during a snapshot transfer, an expired certificate, and Kafka producers behind a narrow link in a cluster of three.
