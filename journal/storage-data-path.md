@@ -96,3 +96,29 @@ Limits:
 - A file in which small extents exceed 1/16 of the bytes is sorted whole, its large batches included.
 - A start sorts the last one or two files of each store, whose mark is not yet in the catalog.
 - A store that grows writes its commits to new blocks, which is slower than overwriting the log files that sorting used to free.
+
+## Independent test
+
+Four defects were found by reading the code and the simulator's counters. Each has a test that fails without its fix.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A zstd batch with a match beyond its declared window was accepted, although consumers cannot decode it | A reused decoder keeps the larger buffer of an earlier frame. This is the reason for which decoding in one call was rejected. | Only single-segment frames and those with the default window of 2 MiB reuse a decoder |
+| Slow small batches made bulk files that were mostly padding | The share of small chunks was compared with the file's size, padding included. The sign was that 26 of 30 simulated seeds had bulk files, with values of at most 16 KiB. | Large chunks must be 7/8 of the file |
+| One flipped bit in a supplement cost every batch of its chunk | Only pack files were salvaged | Bulk files are too, unless they are from a backup |
+| A recycled file that ended early kept its stale end, which no count of garbage saw | It became a bulk file | It is sorted |
+
+Every tenth simulated seed now has topics of large values; 342 of 362 such seeds wrote bulk files, and none failed. The first version of that workload had no rate limit.
+Seeds 400 and 410 then stored 390 and 204 MB, and their decommissions exceeded the progress timeout. Seed 410 had a repair rate of 1.3 MB/s.
+
+| Check on three real brokers of the busy host, with librdkafka | Result |
+|---|---|
+| 96 TLS connections that do not read their fetches for 12 to 32 s; two loops, caches of 128 MiB | Lent pages and read buffers stopped at their limits, and the ack p99 stayed at 62 to 73 ms. All 9,057 records that were read afterward were right. |
+| Pauses, a switch to small batches and back, SIGKILL of one broker and of all | No acknowledged record was lost, changed or duplicated |
+| A restore of one broker's live `cp -a`; 48 overwritten positions in bulk files, and one broker's deleted indexes; `read_committed` with a third of the transactions aborted | The same, and no aborted record was visible |
+| A full ext4 disk with batches of 34 KB; deletion of 1 of 10 topics, and then of 3 more | 108% and 92% of the deleted bytes were free after 10 s. The first deletion copied nearly all live data. |
+| `seglog cluster start` after SIGKILL with an active file of 488 MiB, two alternating runs | 5.1 and 4.5 s, against 4.7 and 4.4 s for release 0.3 |
+| `bin/check-upgrade --kill` from 0.1, 0.2 and 0.3 | Passed |
+
+Not checked: cold read rates, and power loss outside the simulator. The checks of faults and of the full disk ran before the fixes.
+A prepared next log file can be a recycled one of the size of a pack file, and stays allocated while space is low.
