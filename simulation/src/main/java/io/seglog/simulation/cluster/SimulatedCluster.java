@@ -41,6 +41,7 @@ public final class SimulatedCluster implements ClusterAccess {
   private final List<Address> seeds;
   private final Operator operator;
   private int nextBrokerId;
+  private boolean limitsCpu;
   private IntConsumer clockJumpListener = _ -> {};
 
   public SimulatedCluster(Simulator simulator, ClusterProfile profile) {
@@ -73,9 +74,17 @@ public final class SimulatedCluster implements ClusterAccess {
             .withValue(BrokerSettings.CORE_COUNT, sampler.drawInteger(1, 2))
             .withValue(BrokerSettings.DATA_LOOP_COUNT, drawDataLoopCount());
     var broker = new SimulatedBroker(this, addMachine(getHostName(brokerId)), settings);
+    if (limitsCpu) {
+      broker.getMachine().getCpu().setCoreCount(settings.getValue(BrokerSettings.CORE_COUNT));
+    }
     brokers.add(broker);
     broker.startIfStopped();
     return broker;
+  }
+
+  /** Makes the work of each broker that is added later take virtual time, which enables pacing. */
+  public void limitCpu() {
+    limitsCpu = true;
   }
 
   /** Starts a client process on a new machine. {@code timeout} limits its admin operations. */
