@@ -34,7 +34,7 @@ public final class Simulation {
   /** Covers the age limit of a segment, and its recovery after the last power loss. */
   private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(30);
 
-  private static final int CPU_LIMIT_SEED_INTERVAL = 3;
+  private static final int CPU_LIMIT_SEED_PERIOD = 3;
   private static final int LARGE_VALUE_SEED_PERIOD = 10;
 
   private final long seed;
@@ -50,7 +50,7 @@ public final class Simulation {
     var sampler = new Sampler(simulator.getRandom());
     scenario = Scenario.drawScenario(sampler);
     cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
-    if (seed % CPU_LIMIT_SEED_INTERVAL == 0) {
+    if (seed % CPU_LIMIT_SEED_PERIOD == 0) {
       cluster.limitCpu();
     }
     workload = new Workload(cluster, "", /* hasLargeValues= */ seed % LARGE_VALUE_SEED_PERIOD == 0);

@@ -63,7 +63,9 @@ final class FollowerReplica {
   /** Part of the order of {@link RecoverySchedule}, which alone may change it. */
   boolean urgent;
 
-  /** Also part of that order. It is a copy, because {@code sole} can change while a replica waits. */
+  /**
+   * Also part of that order. It is a copy, because {@code sole} can change while a replica waits.
+   */
   boolean preferredWhenScheduled;
 
   /** Encoded, because only a recovery reads it, and the parsed form is several times larger. */
