@@ -50,10 +50,12 @@ public final class Simulation {
     var sampler = new Sampler(simulator.getRandom());
     scenario = Scenario.drawScenario(sampler);
     cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
-    if (seed % CPU_LIMIT_SEED_PERIOD == 0) {
+    boolean hasLargeValues = seed % LARGE_VALUE_SEED_PERIOD == 0;
+    // The CPU model overstates the cost of large values, so that they would overload the brokers.
+    if (seed % CPU_LIMIT_SEED_PERIOD == 0 && !hasLargeValues) {
       cluster.limitCpu();
     }
-    workload = new Workload(cluster, "", /* hasLargeValues= */ seed % LARGE_VALUE_SEED_PERIOD == 0);
+    workload = new Workload(cluster, "", hasLargeValues);
     if (sampler.drawBoolean(0.5)) {
       workload.addCompactedTopic();
     }
