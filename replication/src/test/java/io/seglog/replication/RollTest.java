@@ -4,6 +4,7 @@ import static io.seglog.replication.testing.TestBatches.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
@@ -269,6 +270,42 @@ final class RollTest {
     leader.getReplication().rollRange(rangeId, new RollTarget(4, List.of()));
     cluster.runForMillis(200);
     assertThat(cluster.getLeader(rangeId).getId()).isEqualTo(4);
+  }
+
+  @Test
+  void formerLeaderRedirectsWhileShardIsUnavailable() {
+    RangeId rangeId = cluster.createRange();
+    leader.awaitAppend(rangeId, createBatch(0));
+    leader.getReplication().rollRange(rangeId, new RollTarget(4, List.of()));
+    cluster.runForMillis(200);
+    cluster.getBroker(4).awaitAppend(rangeId, createBatch(1));
+    cluster.getBroker(4).getReplication().rollRange(rangeId, new RollTarget(4, List.of(2, 3)));
+    cluster.runForMillis(200);
+    assertThat(cluster.listReplicaIds(rangeId)).containsExactly(4, 2, 3);
+    cluster.getShard().setAccess(leader.getId(), TestShard.Access.UNREACHABLE);
+
+    List<Result<Long>> results = leader.startAppend(rangeId, createBatch(1));
+    cluster.runForMillis(60);
+
+    assertThat(results).hasSize(1);
+    assertThat(results.getFirst().getFailure().getRoute().getLeaderId()).isEqualTo(4);
+  }
+
+  @Test
+  void postponesBalancingWhileFollowerIsSilent() {
+    RangeId rangeId = cluster.createRange();
+    leader.awaitAppend(rangeId, createBatch(0));
+    var target = new RollTarget(leader.getId(), List.of());
+    cluster.isolateBroker(cluster.getBroker(cluster.listReplicaIds(rangeId).getLast()));
+    cluster.runForMillis(3000);
+    assertThat(leader.getReplication().rollRange(rangeId, target)).isFalse();
+
+    cluster.getNetwork().healPartitions();
+    cluster.runForMillis(10_000);
+    assertThat(leader.getReplication().rollRange(rangeId, target)).isFalse();
+
+    cluster.runForMillis(25_000);
+    assertThat(leader.getReplication().rollRange(rangeId, target)).isTrue();
   }
 
   @Test

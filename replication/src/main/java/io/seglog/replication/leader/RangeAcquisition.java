@@ -67,6 +67,13 @@ final class RangeAcquisition {
     return deferred ? context.followers().isRecoveryScheduled(rangeId) : isRereading;
   }
 
+  /** Returns where the range went from this broker, if only its shard's answer is awaited. */
+  @Nullable Route findFormerRoute() {
+    return started && recoveryEpoch == NO_EPOCH
+        ? context.table().getFormerRoutes().findRoute(rangeId)
+        : null;
+  }
+
   boolean isRecovering(int epoch) {
     return recoveryEpoch == epoch;
   }
