@@ -193,6 +193,52 @@ class ProducerCoreTest {
   }
 
   @Test
+  void asksFollowerWhenLeaderCannotReachShard() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
+    cluster.appendScript =
+        append ->
+            append.sendReply(
+                append.brokerId == 0
+                    ? Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "the broker is cut off")
+                    : append.storeBatch());
+    long id = sendRecord(ScriptedCluster.TOPIC, 10);
+    cluster.simulator.runFor(Duration.ofMillis(50));
+
+    assertThat(resultsById).containsKey(id);
+    assertThat(resultsById.get(id).getValue()).isZero();
+  }
+
+  @Test
+  void asksFollowerFirstAfterLeaderHasReturned() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
+    cluster.routeCount = 4;
+    List<Integer> brokerIds = new ArrayList<>();
+    cluster.appendScript =
+        append -> {
+          brokerIds.add(append.brokerId);
+          append.sendReply(Result.ofValue(0L));
+        };
+    appendToRange(0, Duration.ofSeconds(1));
+    cluster.simulator.getNetwork().isolateHost("broker0");
+    appendToRange(1, Duration.ofSeconds(5));
+    cluster.simulator.getNetwork().healPartitions();
+    appendToRange(2, Duration.ofSeconds(10));
+    brokerIds.clear();
+    cluster.appendScript =
+        append -> {
+          brokerIds.add(append.brokerId);
+          append.sendReply(
+              append.brokerId == 0
+                  ? Result.ofValue(0L)
+                  : Result.ofFailure(ErrorCode.NOT_LEADER, "broker 0 still leads the range"));
+        };
+    appendToRange(0, Duration.ofSeconds(1));
+
+    assertThat(brokerIds).hasSize(2).endsWith(0);
+    assertThat(brokerIds.getFirst()).isNotZero();
+  }
+
+  @Test
   void keepsConnectionThatBackpressureHasPaused() throws IOException {
     startProducer(1, ProducerConfig.DEFAULT);
     List<RpcChannel> channels = new ArrayList<>();
@@ -336,6 +382,11 @@ class ProducerCoreTest {
   private void startProducer(long seed, ProducerConfig config) throws IOException {
     cluster = new ScriptedCluster(seed);
     producer = new ProducerCore(cluster.client, config);
+  }
+
+  private void appendToRange(int rangeIndex, Duration runTime) {
+    sendRecord(ProducerRecord.of(ScriptedCluster.TOPIC, new byte[10]).withRangeIndex(rangeIndex));
+    cluster.simulator.runFor(runTime);
   }
 
   private long sendAndAwait() {

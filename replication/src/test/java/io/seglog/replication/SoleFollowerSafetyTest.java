@@ -167,7 +167,7 @@ final class SoleFollowerSafetyTest extends ActiveSegmentFixture {
     RangeId newRangeId = cluster.createRange();
     assertThat(leader.awaitAppend(newRangeId, createBatch(0)).getValue()).isZero();
     SegmentId oldSegmentId = cluster.getActiveSegmentId(newRangeId);
-    leader.getReplication().rollRange(newRangeId, new RollTarget(leader.getId(), List.of()));
+    leader.getReplication().getActiveReplicas().requestSeal(oldSegmentId);
     cluster.awaitSeal(oldSegmentId);
     SegmentId newSegmentId = awaitOpeningAsSole(newRangeId);
     resumeLinks();

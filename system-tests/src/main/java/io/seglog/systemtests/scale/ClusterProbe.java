@@ -93,12 +93,15 @@ final class ClusterProbe {
   }
 
   Supplier<List<Long>> trackMetrics(Predicate<BrokerInfo> filter, List<String> names) {
-    MetricSample start = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
+    List<BrokerInfo> initialBrokers = listBrokers(filter);
+    MetricSample start = readMetrics(initialBrokers, names, METRIC_TIMEOUT);
     return () -> {
       MetricSample end = readMetrics(listBrokers(filter), names, METRIC_TIMEOUT);
       return IntStream.range(0, names.size())
           .mapToObj(index ->
               end.valuesByBroker().keySet().stream()
+                  // A broker that missed the first sample would add its whole total.
+                  .filter(broker -> start.valuesByBroker().containsKey(broker) || !initialBrokers.contains(broker))
                   .mapToLong(broker -> end.getIncrease(start, broker, index))
                   .sum())
           .toList();
