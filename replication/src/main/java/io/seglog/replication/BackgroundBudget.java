@@ -38,7 +38,7 @@ public final class BackgroundBudget {
   private static final double MAX_BUSY_SHARE = 0.7;
 
   /** Keeps background work from starving on an overloaded host. */
-  private static final double MAX_CONTENTION = 0.9;
+  private static final double MIN_CONTENTION_FACTOR = 0.1;
 
   /** Limits the balance, and so the burst that an append can wait behind. */
   private static final long MAX_ACCRUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -102,9 +102,10 @@ public final class BackgroundBudget {
   /** Returns the share of a core at which the balance has grown. */
   private double accrueBalance() {
     LoopLoad load = loadSource.get();
-    double share =
-        Math.max(MIN_SHARE, MAX_BUSY_SHARE - load.getBusyShare())
-            * (1 - Math.min(MAX_CONTENTION, load.getContention()));
+    // With a linear factor, the budgets of the loops that share a core would keep it saturated.
+    double contentionFactor =
+        Math.max(MIN_CONTENTION_FACTOR, Math.pow(1 - load.getContention(), 2));
+    double share = Math.max(MIN_SHARE, MAX_BUSY_SHARE - load.getBusyShare()) * contentionFactor;
     long nowNanos = clock.getNanoTime();
     balanceNanos =
         (long)

@@ -17,7 +17,7 @@ final class BackgroundBudgetTest {
       simulator.addMachine("broker").startProcess().createEnvironment("data");
 
   @ParameterizedTest
-  @CsvSource({"0, 0, 0.7", "0.9, 0, 0.2", "0.25, 0.75, 0.05", "0, 1, 0.02"})
+  @CsvSource({"0, 0, 0.7", "0.9, 0, 0.2", "0.25, 0.25, 0.05", "0.25, 0.75, 0.02", "0, 1, 0.02"})
   void sharesItsPartOfTheLoopEquallyAmongTasks(
       double cpuShare, double runQueueShare, double expectedShare) {
     var load = new LoopLoad(cpuShare, runQueueShare);

@@ -101,7 +101,9 @@ final class ClusterProbe {
           .mapToObj(index ->
               end.valuesByBroker().keySet().stream()
                   // A broker that missed the first sample would add its whole total.
-                  .filter(broker -> start.valuesByBroker().containsKey(broker) || !initialBrokers.contains(broker))
+                  .filter(broker ->
+                      start.valuesByBroker().containsKey(broker)
+                          || !initialBrokers.contains(broker))
                   .mapToLong(broker -> end.getIncrease(start, broker, index))
                   .sum())
           .toList();
