@@ -54,7 +54,7 @@ A model that wrote none of this read the change, swept simulator seeds, and ran 
 
 Dropping `RouteChecker`'s trust in a pushing leader was rejected by calculation: a consumer needs up to 10 s to find a range quiet. Polling alone failed 1 of 8 seeds, in which the cut broker could not reach one shard.
 
-No real broker was blamed in a rolling restart, at 27 times the steady rate, or in `bin/scenario steady overload`. In simulated clusters of 30, 100 and 250 brokers, only the one with packet loss was, after 8 to 12 measurements in all.
+No real broker was blamed in a rolling restart, at 27 times the steady rate, or in `bin/scenario steady overload datacenter-loss`. In simulated clusters of 30, 100 and 250 brokers, only the one with packet loss was, after 8 to 12 measurements in all.
 
 | Real fault, six brokers, before the last two changes | Verdict after | p99 in ms: control; 10 to 20 s; 20 to 30 s |
 |---|---|---|
@@ -62,6 +62,7 @@ No real broker was blamed in a rolling restart, at 27 times the steady rate, or 
 | 5% loss | 20 s; 5 s | 17, 388, 53; 14, 78, 31 |
 
 These miss twice the control's p99 after 10 s. The host's load moved the control itself between 14 and 96 ms, so the runs cannot show how much of that is the product's.
+With all changes, one run each met it, with verdicts after 5 s: 19 ms against 39 for the stopped broker, and 31 against 51 for a link of 8 Mbit/s in a cluster of three. The loss was not run again.
 
 **Eight data loops on few cores.** Three cold brokers on 4 shared cores got 60,000 records/s for 15 s. Of 900,000 records, 237,000 to 628,000 were acknowledged in four runs, and 593,000 and 894,000 with 0.3.
 One loop gave 177,000 and 895,000, so the loop count is not the only cause. Without thread priorities it was 408,000 and 867,000. That spread decides nothing, and needs an idle host.
