@@ -8,8 +8,9 @@ import java.util.function.Supplier;
  * Decides how much one event loop batches. The loop polls its sockets once per round, and all work
  * that a poll causes shares its frames and its group commit, so a record waits once per broker. The
  * round is proportional to the loop's busy share, which includes its wait for a CPU. There are no
- * rounds unless most appends come from senders whose rate a delay does not lower.
- * journal/load-pacing.md has the measurements. Confined to its loop.
+ * rounds unless most appends come from senders whose rate a delay does not lower, and those have
+ * enough unanswered batches to combine. journal/load-pacing.md has the measurements. Confined to
+ * its loop.
  */
 public final class PacingPolicy {
   /** The round is this many frame intervals, times the busy share. */
@@ -27,6 +28,16 @@ public final class PacingPolicy {
   /** A poll that reads this much is followed by no delay, so rounds do not limit the bandwidth. */
   private static final int FULL_ROUND_BYTES = 2 << 20;
 
+  /**
+   * With so few unanswered batches a round has little to combine, and they may all belong to
+   * threads that await them. The pauses rise from 0 at this concurrency to their full length at the
+   * next.
+   */
+  private static final int MIN_CONCURRENCY = 8;
+
+  private static final int FULL_CONCURRENCY = 40;
+  private static final long CONCURRENCY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
   private static final int AVERAGED_APPEND_COUNT = 64;
   private static final long APPEND_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -35,12 +46,19 @@ public final class PacingPolicy {
   private long frameIntervalNanos;
   private double deferrableShare;
   private long lastAppendNanos;
+  private long windowStartNanos;
+
+  /** The sum of the connections' peak counts of unanswered batches in the current window. */
+  private long concurrency;
+
+  private long previousConcurrency;
   private long roundStartNanos;
   private long roundBytes;
 
   public PacingPolicy(LongSupplier nanoTime, Supplier<LoopLoad> loadSource) {
     this.nanoTime = nanoTime;
     this.loadSource = loadSource;
+    windowStartNanos = nanoTime.getAsLong();
   }
 
   /** Sets {@code network.frame.interval}. With the default of 0, the loop has no rounds. */
@@ -52,6 +70,21 @@ public final class PacingPolicy {
   public void recordAppend(boolean deferrable) {
     lastAppendNanos = nanoTime.getAsLong();
     deferrableShare += ((deferrable ? 1 : 0) - deferrableShare) / AVERAGED_APPEND_COUNT;
+    if (lastAppendNanos - windowStartNanos >= CONCURRENCY_WINDOW_NANOS) {
+      windowStartNanos = lastAppendNanos;
+      previousConcurrency = concurrency;
+      concurrency = 0;
+    }
+  }
+
+  /** Identifies the window to which {@link #addConcurrency} adds. */
+  public long getWindowStartNanos() {
+    return windowStartNanos;
+  }
+
+  /** Records that a connection's peak count of unanswered batches has risen by {@code count}. */
+  public void addConcurrency(int count) {
+    concurrency += count;
   }
 
   /** Returns the factor from 0 to 1 for a pause for which no append waits. */
@@ -64,7 +97,12 @@ public final class PacingPolicy {
     if (deferrableShare <= 0.5 || nanoTime.getAsLong() - lastAppendNanos > APPEND_LIFETIME_NANOS) {
       return 0;
     }
-    return (2 * deferrableShare - 1) * Math.min(getReadScale(), MAX_APPEND_SCALE);
+    double concurrencyFactor =
+        (double) (Math.max(concurrency, previousConcurrency) - MIN_CONCURRENCY)
+            / (FULL_CONCURRENCY - MIN_CONCURRENCY);
+    return (2 * deferrableShare - 1)
+        * Math.clamp(concurrencyFactor, 0, 1)
+        * Math.min(getReadScale(), MAX_APPEND_SCALE);
   }
 
   /** The loop calls this before it polls its sockets. */

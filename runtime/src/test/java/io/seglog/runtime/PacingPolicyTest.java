@@ -16,6 +16,18 @@ class PacingPolicyTest {
   void startOpenLoopLoad() {
     policy.setFrameIntervalNanos(500 * MICROSECOND_NANOS);
     recordAppends(true);
+    policy.addConcurrency(40);
+  }
+
+  @Test
+  void shortensRoundForFewUnansweredBatches() {
+    recordWindow(24);
+    assertThat(measureRoundMicros(100)).isBetween(1490L, 1500L);
+    recordWindow(24);
+    assertThat(measureRoundMicros(100)).isBetween(740L, 750L);
+    recordWindow(8);
+    recordWindow(8);
+    assertThat(policy.getAppendScale()).isZero();
   }
 
   @Test
@@ -60,6 +72,12 @@ class PacingPolicyTest {
     nowNanos += 1000 * MICROSECOND_NANOS;
     policy.recordInput(100);
     assertThat(policy.getPollDelayNanos() / MICROSECOND_NANOS).isBetween(490L, 500L);
+  }
+
+  private void recordWindow(int concurrency) {
+    nowNanos += 100_000 * MICROSECOND_NANOS;
+    policy.recordAppend(true);
+    policy.addConcurrency(concurrency);
   }
 
   private void recordAppends(boolean deferrable) {

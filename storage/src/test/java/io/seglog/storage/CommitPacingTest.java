@@ -34,6 +34,7 @@ final class CommitPacingTest {
         commitCount = 0;
       }
       eventLoop.getPacing().recordAppend(true);
+      eventLoop.getPacing().addConcurrency(2);
       // Keeps the loop over half busy, at which the interval is 1 ms.
       for (int task = 0; task < 30; task++) {
         eventLoop.execute(() -> {});

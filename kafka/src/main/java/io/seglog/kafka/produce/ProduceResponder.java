@@ -160,7 +160,9 @@ final class ProduceResponder {
   void recordRequest(PendingProduce produce) {
     // A transaction waits for all its batches, so their overlap does not show an open loop.
     senderMonitor.recordRequest(
-        pipelining && produce.getTransactionalProducer() == null, produce.getMaxBatchBytes());
+        pipelining && produce.getTransactionalProducer() == null,
+        produce.getMaxBatchBytes(),
+        /* unansweredBatchCount= */ produces.size() * produce.getAppends().size());
   }
 
   /** Returns a time before the newest request was sent, apart from the network's delay. */

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells the {@link PacingPolicy} whether one connection's rate of appends is bound by their
  * latency. That is so if its requests follow each other closely but never overlap, or if its
- * batches are full, so that its window of requests cannot carry more. Confined to one loop.
+ * batches are full, so that its window of requests cannot carry more. It also reports the
+ * connection's peak count of unanswered batches. Confined to one loop.
  */
 public final class SenderMonitor {
   /** Half of the Java producer's default {@code batch.size}. */
@@ -22,6 +23,8 @@ public final class SenderMonitor {
   private final Environment environment;
   private long lastRequestNanos;
   private int requestsSinceOverlap = REMEMBERED_REQUEST_COUNT;
+  private long windowStartNanos;
+  private int peakBatchCount;
 
   public SenderMonitor(Environment environment) {
     this.environment = environment;
@@ -30,19 +33,26 @@ public final class SenderMonitor {
 
   /**
    * Records a request whose largest batch has {@code maxBatchBytes}. It {@code overlaps} if an
-   * earlier one was unanswered at its arrival.
+   * earlier one was unanswered at its arrival. {@code unansweredBatchCount} includes its own
+   * batches.
    */
-  public void recordRequest(boolean overlaps, int maxBatchBytes) {
+  public void recordRequest(boolean overlaps, int maxBatchBytes, int unansweredBatchCount) {
     long nowNanos = environment.clock().getNanoTime();
     boolean paused = nowNanos - lastRequestNanos >= MIN_PAUSE_NANOS;
     lastRequestNanos = nowNanos;
     requestsSinceOverlap =
         overlaps ? 0 : Math.min(requestsSinceOverlap + 1, REMEMBERED_REQUEST_COUNT);
     boolean hasSmallBatches = maxBatchBytes < FULL_BATCH_BYTES;
-    environment
-        .eventLoop()
-        .getPacing()
-        .recordAppend(
-            paused || (hasSmallBatches && requestsSinceOverlap < REMEMBERED_REQUEST_COUNT));
+    PacingPolicy pacing = environment.eventLoop().getPacing();
+    pacing.recordAppend(
+        paused || (hasSmallBatches && requestsSinceOverlap < REMEMBERED_REQUEST_COUNT));
+    if (windowStartNanos != pacing.getWindowStartNanos()) {
+      windowStartNanos = pacing.getWindowStartNanos();
+      peakBatchCount = 0;
+    }
+    if (unansweredBatchCount > peakBatchCount) {
+      pacing.addConcurrency(unansweredBatchCount - peakBatchCount);
+      peakBatchCount = unansweredBatchCount;
+    }
   }
 }

@@ -198,6 +198,10 @@ public final class ClusterFixture {
     assertThat(appendFailures).isEmpty();
   }
 
+  long countPendingAppends() {
+    return sentCount - completedCount;
+  }
+
   boolean areAppendsComplete() {
     return completedCount == sentCount;
   }

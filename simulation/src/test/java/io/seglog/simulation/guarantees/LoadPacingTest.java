@@ -29,6 +29,27 @@ class LoadPacingTest {
     assertThat(measureSynchronousNanos("2ms")).isLessThan(measureSynchronousNanos("0ms") * 11 / 10);
   }
 
+  @Test
+  void doesNotDelayThreadsThatShareProducer() {
+    assertThat(measureSharedProducerNanos("2ms"))
+        .isLessThan(measureSharedProducerNanos("0ms") * 11 / 10);
+  }
+
+  /** Eight senders await their records, whose requests overlap on one connection. */
+  private static long measureSharedProducerNanos(String frameInterval) {
+    ClusterFixture fixture = startCluster(frameInterval);
+    ProducerCore producer = createProducer(fixture);
+    long startNanos = fixture.simulator.getNanoTime();
+    for (int index = 0; index < 6000; index++) {
+      fixture.simulator.runUntil(() -> fixture.countPendingAppends() < 8, Duration.ofSeconds(10));
+      fixture.sendRecord(producer, TOPIC, VALUE);
+      fixture.simulator.runFor(Duration.ofNanos(50_000));
+    }
+    fixture.awaitAppends();
+    assertThat(fixture.appendFailures).isEmpty();
+    return fixture.simulator.getNanoTime() - startNanos;
+  }
+
   private static long measureOpenLoopCpuNanos(String frameInterval) {
     ClusterFixture fixture = startCluster(frameInterval);
     List<ProducerCore> producers = Stream.generate(() -> createProducer(fixture)).limit(8).toList();
