@@ -72,6 +72,11 @@ public record StoreLimits(
     return Math.min(4 << 20, Math.min(fileBytes / 4, getMaxBacklogBytes()));
   }
 
+  /** Returns how many zeros a growing log file gets at once, ahead of small frames. */
+  public int getPreallocationBytes() {
+    return Math.min(fileBytes / 256, 256 << 10);
+  }
+
   /** Returns the cost of the reads that one worker may queue in front of a group commit. */
   public int getMaxReadBytes() {
     return Math.clamp(cacheBytes / 16, 16 << 10, 256 << 10);
