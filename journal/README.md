@@ -95,6 +95,7 @@ Each file records one decision or check: the problem, the options with their num
 - [One tree for the heap](memory-tree.md)
 - [Memory limits](memory-limits.md)
 - [Console](console.md)
+- [Request metrics](request-metrics.md)
 - [First use and the upgrade from 0.1](first-use.md)
 
 ## Measurements

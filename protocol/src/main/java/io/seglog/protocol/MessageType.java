@@ -63,8 +63,9 @@ public enum MessageType {
   // The stored access policy.
   FETCH_ACCESS(107),
 
-  // The lag of consumer groups.
+  // The lag of consumer groups, and the console.
   LIST_COMMIT_OFFSETS(113),
+  INSPECT_RANGE(114),
 
   // Raft hosting.
   SHARD_MESSAGES(120),

@@ -135,6 +135,11 @@ public final class Replication {
     return leaders.getCommitOffset(segmentId);
   }
 
+  /** Returns why a storage quota refuses the batches of {@code range}, or null. */
+  public @Nullable Failure findQuotaRefusal(LeaderRange range) {
+    return leaders.findQuotaRefusal(range);
+  }
+
   /** Refuses new batches of the topics with these name prefixes. The map must not change. */
   public void setQuotaRefusals(NavigableMap<String, Failure> refusalsByPrefix) {
     leaders.setQuotaRefusals(refusalsByPrefix);

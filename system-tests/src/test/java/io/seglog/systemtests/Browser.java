@@ -30,7 +30,7 @@ final class Browser implements AutoCloseable {
   private final BlockingQueue<String> responses = new LinkedBlockingQueue<>();
   private final WebSocket socket;
 
-  Browser(Path profileDirectory) throws IOException {
+  private Browser(Path profileDirectory) throws IOException {
     var command =
         new ArrayList<>(
             List.of(
@@ -60,6 +60,11 @@ final class Browser implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  /** An exiting child of the browser can still write, so no cluster may delete its profile. */
+  static Browser startInBuildDirectory() throws IOException {
+    return new Browser(Files.createTempDirectory(Path.of("target").toAbsolutePath(), "browser"));
   }
 
   /** Loads the page anew, also if only its fragment differs from the current one. */

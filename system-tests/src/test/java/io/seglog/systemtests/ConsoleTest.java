@@ -1,17 +1,20 @@
 package io.seglog.systemtests;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -35,8 +38,7 @@ class ConsoleTest {
 
   @BeforeAll
   static void createTopicsAndGroups() throws IOException {
-    // An exiting child of the browser can still write, so the cluster must not delete the profile.
-    browser = new Browser(Files.createTempDirectory(Path.of("target").toAbsolutePath(), "browser"));
+    browser = Browser.startInBuildDirectory();
     IntStream.range(10, 70)
         .mapToObj(index -> CLUSTER.getAdmin().createTopic("shop.Orders-" + index, 1, Map.of()))
         .toList()
@@ -154,6 +156,76 @@ class ConsoleTest {
     waitUntilInView("#topic h3");
   }
 
+  @Test
+  void showsLatestCommittedRecordsAsText() {
+    runCommand("topic create payments --ranges 1");
+    Map<String, Object> config =
+        Map.of(
+            "bootstrap.servers",
+            CLUSTER.readState().kafkaBootstrap(),
+            "transactional.id",
+            "console",
+            "compression.type",
+            "zstd");
+    try (var producer =
+        new KafkaProducer<>(config, new StringSerializer(), new ByteArraySerializer())) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      IntStream.range(0, 30).forEach(index -> sendText(producer, "early-" + index + ";"));
+      producer.commitTransaction();
+      producer.beginTransaction();
+      sendText(producer, "<img src=x>");
+      sendText(producer, "\u20ac".repeat(100_000));
+      ProducerRecord<String, byte[]> binary =
+          new ProducerRecord<>("payments", "<hr>", new byte[] {0, -1, 16});
+      binary.headers().add("trace", "abc".getBytes(UTF_8));
+      var _ = producer.send(binary);
+      producer.commitTransaction();
+      producer.beginTransaction();
+      IntStream.range(0, 500).forEach(_ -> sendText(producer, "aborted"));
+      producer.flush();
+      producer.abortTransaction();
+      producer.beginTransaction();
+      sendText(producer, "uncommitted");
+      producer.flush();
+
+      openConsole(0, "topic=payments");
+      browser.clickButton("records", "Show latest records");
+      String text =
+          browser.waitForText(
+              "<hr>",
+              "00 ff 10 binary, 3 B",
+              "trace: abc",
+              "\u20ac\u2026 300 kB in all",
+              "<img src=x>",
+              "early-29;",
+              "early-13;",
+              "An open transaction hides the records from offset 536 on.");
+      assertThat(text).doesNotContain("aborted", "uncommitted", "early-12;");
+      assertThat(
+              browser.evaluateScript(
+                  "[records.querySelectorAll('tr').length, document.querySelector('hr, img')]"))
+          .isEqualTo("21,");
+      producer.abortTransaction();
+    }
+  }
+
+  @Test
+  void showsTopicFiguresAndQuotaRefusal() {
+    runCommand("topic create full.logs --ranges 1 --config retention.ms=7200000");
+    CLUSTER.runCommand("produce full.logs", "x".repeat(5000) + "\n").requireSuccess();
+    openConsole(0, "topic=full.logs");
+    assertThat(
+            browser.waitForText(
+                "5.07 kB\nstored", "2 h\nretention", "starts at offset 0 and ends at 1."))
+        .doesNotContain("Appends are refused");
+
+    runCommand("quota set full. 1KiB");
+    browser.waitForText("Appends are refused: the topics with prefix \"full.\"");
+    runCommand("topic delete full.logs");
+    runCommand("quota remove full.");
+  }
+
   /** A real broker's last load is 0 unless it dies under traffic, so this renders fixed data. */
   @Test
   void scalesLoadByLiveBrokers() {
@@ -193,9 +265,11 @@ class ConsoleTest {
             plan.brokerIds().getFirst() + " unavailable",
             "\tStalled",
             "Range 0 takes no appends",
+            "Range 0 has no leader",
             "The totals omit shards",
             "at least ");
-    assertThat(text).doesNotContain("\tActive", "Healthy", "sealed segments have three copies");
+    assertThat(text)
+        .doesNotContain("\tActive", "is led by", "Healthy", "sealed segments have three copies");
     CLUSTER.runCommand("cluster status").requireFailure(75, "unavailable");
 
     CLUSTER.pauseBrokers(List.of(consoleBrokerId));
@@ -209,10 +283,20 @@ class ConsoleTest {
         .doesNotContain("Partly unavailable");
     assertThat(Instant.parse(browser.evaluateScript("updated.firstElementChild.dateTime")))
         .isBefore(pauseTime.plusSeconds(5));
+
+    browser.waitForText("Open this page on:");
+    browser.evaluateScript("fallback.querySelector('a').click()");
+    assertThat(browser.waitForText("as seen by broker"))
+        .doesNotContain("as seen by broker " + consoleBrokerId);
+    assertThat(browser.evaluateScript("location.hash")).isEqualTo("#topic=" + plan.topic());
   }
 
   private static void runCommand(String commandLine) {
     CLUSTER.runCommand(commandLine).requireSuccess();
+  }
+
+  private static void sendText(KafkaProducer<String, byte[]> producer, String text) {
+    var _ = producer.send(new ProducerRecord<>("payments", text.getBytes(UTF_8)));
   }
 
   private static void createGroup(String group, String topic) {

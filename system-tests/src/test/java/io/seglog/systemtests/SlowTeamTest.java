@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.client.producer.ProducerRecord;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,13 @@ class SlowTeamTest {
   private static final String TEAM_LABEL = "\"<hr>\\\"pay\\\\ments\\\"\"";
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension(4);
+
+  @AutoClose private static Browser browser;
+
+  @BeforeAll
+  static void startBrowser() throws IOException {
+    browser = Browser.startInBuildDirectory();
+  }
 
   @Test
   void namesThrottledClientAndNoOther() throws Exception {
@@ -69,6 +79,9 @@ class SlowTeamTest {
     }
 
     assertThat(sumSeries(THROTTLE)).isEqualTo(sumSeries(series));
+    browser.openPage(getUrl(0));
+    assertThat(browser.waitForText(TEAM + "\nclient id, write.rate")).doesNotContain("other-team");
+    assertThat(browser.evaluateScript("document.querySelector('hr')")).isEqualTo("null");
   }
 
   @Test
@@ -84,6 +97,10 @@ class SlowTeamTest {
     runCommand("produce views", "a\n".repeat(34));
 
     TestCluster.waitUntil("the lag is complete", () -> sumSeries(series) == 1234);
+    browser.openPage(getUrl(0));
+    browser.waitForText(TEAM + "\t1,234");
+    browser.evaluateScript("causes.querySelector('[data-key=\"Lagging groups\"] button').click()");
+    browser.waitForText("Total lag: 1,234.");
 
     topics.forEach(SlowTeamTest::resetGroup);
     TestCluster.waitUntil("the lag is gone", () -> sumSeries(series) == 0);
@@ -127,6 +144,11 @@ class SlowTeamTest {
                     + "{api=\"DeleteTopics\",error=\"UNKNOWN_TOPIC_OR_PARTITION\",protocol=\"kafka\"}",
                 ERRORS + "{api=\"METADATA\",error=\"UNKNOWN_TOPIC\",protocol=\"native\"}"))
         .allSatisfy(series -> assertThat(sumSeries(series)).as(series).isPositive());
+    browser.openPage(getUrl(0));
+    browser.waitForText("UNKNOWN_TOPIC_OR_PARTITION\nkafka DeleteTopics");
+    browser.waitForCondition(
+        "[...plots.querySelectorAll('path.line0')].filter(path => path.getAttribute('d')).length"
+            + " === 4");
   }
 
   @Test
@@ -156,6 +178,12 @@ class SlowTeamTest {
           });
 
       assertThat(sumSeries(slowId, "seglog_degraded_delay_milliseconds")).isGreaterThan(25);
+      browser.openPage(getUrl(0));
+      browser.waitForText("Broker " + slowId + " Slow\n", "peers measured");
+      browser.waitForCondition(
+          "brokers.querySelector('.cell.slow')?.textContent === '%d'".formatted(slowId));
+      browser.clickButton("causes", "Broker " + slowId);
+      browser.waitForText("Only broker " + slowId, "It is slow, and hands over its load");
     } finally {
       stopped.set(true);
       fault.join();

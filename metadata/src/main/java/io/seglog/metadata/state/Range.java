@@ -264,6 +264,9 @@ public final class Range {
   }
 
   SegmentPage.Builder listPage(ListSegments request, int limit) {
+    if (request.hasBackwardFromOffset()) {
+      return listPageBackward(request.getBackwardFromOffset(), limit);
+    }
     List<SegmentInfo> segments = streamSegments(request).limit(limit + 1L).toList();
     var page = SegmentPage.newBuilder();
     if (chain != null) {
@@ -290,6 +293,19 @@ public final class Range {
         .setStartOffset(startOffset)
         .setSealedEndOffset(getSealedEndOffset())
         .setHasMore(segments.size() > page.getSegmentsCount());
+  }
+
+  private SegmentPage.Builder listPageBackward(long endOffset, int limit) {
+    SegmentPage.Builder page =
+        listPage(ListSegments.getDefaultInstance(), /* limit= */ 0).clearHasMore();
+    if (chain != null) {
+      int endIndex = chain.findIndexByOffset(endOffset);
+      int startIndex = Math.max(0, endIndex - limit);
+      IntStream.range(startIndex, endIndex).mapToObj(chain::getSegment).forEach(page::addSegments);
+      page.setHasMore(startIndex > 0);
+    }
+    findActiveSegment().ifPresent(page::addSegments);
+    return page;
   }
 
   Route toRoute() {

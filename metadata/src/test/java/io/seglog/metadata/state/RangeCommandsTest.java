@@ -173,6 +173,24 @@ class RangeCommandsTest {
   }
 
   @Test
+  void pagesBackwardWithActiveSegmentOnEachPage() {
+    RangeId rangeId = shard.createRange(5);
+    var request = ListSegments.newBuilder().setLimit(3);
+
+    SegmentPage newest = shard.listSegments(rangeId, request.setBackwardFromOffset(Long.MAX_VALUE));
+    SegmentPage oldest = shard.listSegments(rangeId, request.setBackwardFromOffset(20));
+
+    assertThat(newest.getSegmentsList())
+        .extracting(SegmentInfo::getBaseOffset)
+        .containsExactly(20L, 30L, 40L, 50L);
+    assertThat(newest.getHasMore()).isTrue();
+    assertThat(oldest.getSegmentsList())
+        .extracting(SegmentInfo::getBaseOffset)
+        .containsExactly(0L, 10L, 50L);
+    assertThat(oldest.getHasMore()).isFalse();
+  }
+
+  @Test
   void trimNeverLowersStartOffsetOrPassesEndOfIdleRange() {
     RangeId rangeId = shard.createRange(1);
     shard.executeOperation(buildTrim(rangeId, 15));

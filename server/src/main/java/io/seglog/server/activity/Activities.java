@@ -26,11 +26,20 @@ public final class Activities {
           .forEach(
               window -> windowsByEnd.merge(window.getEndMillis(), window, Activities::sumWindows));
     }
-    // Brokers whose clocks differ report other windows.
-    while (windowsByEnd.size() > 2 * ActivityHistory.MAX_WINDOW_COUNT) {
-      windowsByEnd.pollFirstEntry();
-    }
+    long[] times =
+        parts.stream()
+            .mapToLong(Activity::getReportedAtMillis)
+            .filter(time -> time != 0)
+            .sorted()
+            .toArray();
+    long reportedAtMillis = times.length == 0 ? 0 : times[times.length / 2];
+    // A broker whose clock is wrong reports other windows.
+    long spanMillis = (long) ActivityHistory.MAX_WINDOW_COUNT * ActivityHistory.WINDOW_MILLIS;
+    windowsByEnd
+        .keySet()
+        .removeIf(endMillis -> Math.abs(endMillis - reportedAtMillis) > spanMillis);
     return Activity.newBuilder()
+        .setReportedAtMillis(reportedAtMillis)
         .addAllWindows(windowsByEnd.values())
         .addAllThrottles(mergeRows(parts, Activity::getThrottlesList))
         .addAllErrors(mergeRows(parts, Activity::getErrorsList))

@@ -43,6 +43,7 @@ public final class ActivityHistory {
   Activity.Builder describeHistory(int brokerId) {
     Activity.Builder activity =
         Activity.newBuilder()
+            .setReportedAtMillis(environment.clock().getEpochMillis())
             .addAllWindows(windows)
             .addAllThrottles(throttles.rankSeries())
             .addAllErrors(errors.rankSeries());

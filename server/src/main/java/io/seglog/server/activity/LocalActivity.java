@@ -5,6 +5,8 @@ import io.seglog.protocol.message.Activity;
 import io.seglog.protocol.message.CommitOffsetsResponse;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** Assembles the package, and reports one broker's part of the cluster's activity. */
@@ -17,7 +19,18 @@ public final class LocalActivity {
     brokerId = broker.context().identity().getBrokerId();
     history = new ActivityHistory(broker.controlLoop().environment());
     lags = new LagMonitor(broker.controlLoop());
-    broker.dataLoops().forEach(loop -> loop.getEventLoop().execute(() -> serveCommitOffsets(loop)));
+    Executor worker = broker.context().host().createWorker("inspector");
+    var searchPermits = new Semaphore(RangeInspector.MAX_SEARCH_COUNT);
+    for (DataLoop loop : broker.dataLoops()) {
+      var inspector = new RangeInspector(loop, worker, searchPermits);
+      loop.getEventLoop()
+          .execute(() -> {
+            serveCommitOffsets(loop);
+            loop.context()
+                .rpc()
+                .registerMethod(RangeInspector.INSPECT_RANGE, inspector::handleInspection);
+          });
+    }
   }
 
   public void reportActivity(Consumer<Activity> callback) {

@@ -1,22 +1,15 @@
 package io.seglog.server.http;
 
 import io.seglog.metadata.admin.TopicAdmin;
-import io.seglog.metadata.health.ReplicaClassifier;
-import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.ListTopics;
-import io.seglog.protocol.message.Operation;
-import io.seglog.protocol.message.OperationResult;
-import io.seglog.protocol.message.SegmentPage;
-import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
+import io.seglog.protocol.message.UsageTables;
 import io.seglog.runtime.config.Units;
 import io.seglog.security.Principal;
 import io.seglog.security.TopicAuthorizer;
@@ -25,8 +18,8 @@ import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ClusterHealthService;
+import io.seglog.server.usage.ConsoleQueries;
 import io.seglog.server.usage.UsageServices;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,20 +28,24 @@ import org.jspecify.annotations.Nullable;
 /** Answers the console's queries. Confined to the control loop. */
 final class ConsoleApi {
   static final String PATH_PREFIX = "/api/";
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
   private static final int MAX_TOPIC_COUNT = 50;
-  private static final int MAX_SEGMENT_COUNT = 100;
 
-  /** {@code replicaAvailability} has one element for each replica of each segment of the page. */
-  record SegmentListing(SegmentPage page, List<List<Boolean>> replicaAvailability) {}
+  private static final class InvalidParameterException extends RuntimeException {
+    InvalidParameterException(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
 
   private final ControlLoop control;
+  private final ConsoleQueries queries;
   private final @Nullable Principal principal;
   private final TopicAdmin topicAdmin;
 
   /** {@code principal} is null if security is off. */
-  ConsoleApi(ControlLoop control, @Nullable Principal principal) {
+  ConsoleApi(ControlLoop control, ConsoleQueries queries, @Nullable Principal principal) {
     this.control = control;
+    this.queries = queries;
     this.principal = principal;
     topicAdmin =
         principal == null
@@ -58,7 +55,17 @@ final class ConsoleApi {
   }
 
   void answerQuery(String path, Map<String, String> parameters, Consumer<Result<Object>> callback) {
+    try {
+      routeQuery(path, parameters, callback);
+    } catch (InvalidParameterException e) {
+      callback.accept(Result.ofFailure(ErrorCode.INVALID_REQUEST, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void routeQuery(
+      String path, Map<String, String> parameters, Consumer<Result<Object>> callback) {
     String name = parameters.getOrDefault("name", "");
+    var topic = new TopicQueries(control, topicAdmin, name);
     switch (path.substring(PATH_PREFIX.length())) {
       case "cluster" ->
           callback.accept(
@@ -82,7 +89,15 @@ final class ConsoleApi {
                   .build(),
               TIMEOUT_NANOS,
               widenCallback(callback));
-      case "topic" -> lookupTopic(name, widenCallback(callback));
+      case "topic" -> topic.lookupTopic(widenCallback(callback));
+      case "topic-usage" -> topic.measureUsage(queries, widenCallback(callback));
+      case "range" ->
+          topic.inspectRange(
+              parseIndex(parameters, "range", 0),
+              /* includesRecords= */ false,
+              widenCallback(callback));
+      case "records" -> readRecords(topic, parseIndex(parameters, "range", 0), callback);
+      case "activity" -> queryActivity(parameters, callback);
       case "groups" ->
           control
               .groups()
@@ -92,7 +107,11 @@ final class ConsoleApi {
                           principal == null ? listing : principal.filterGroups(listing))));
       case "group" -> describeGroup(name, callback);
       case "usage" -> queryUsage(parameters, widenCallback(callback));
-      case "segments" -> listSegments(name, parameters, callback);
+      case "segments" ->
+          topic.listSegments(
+              parseIndex(parameters, "range", 0),
+              parseInteger(parameters, "before", Long.MAX_VALUE, Long.MAX_VALUE),
+              widenCallback(callback));
       default ->
           callback.accept(
               Result.ofFailure(
@@ -101,16 +120,10 @@ final class ConsoleApi {
   }
 
   private void queryUsage(Map<String, String> parameters, Consumer<Result<UsageReport>> callback) {
-    var request = UsageRequest.newBuilder().setNamePrefix(parameters.getOrDefault("prefix", ""));
-    try {
-      request.setLimit(
-          (int) Units.parseInteger(parameters.getOrDefault("limit", "10"), 0, Integer.MAX_VALUE));
-    } catch (IllegalArgumentException e) {
-      callback.accept(
-          Result.ofFailure(
-              ErrorCode.INVALID_REQUEST, "parameter limit is invalid: " + e.getMessage()));
-      return;
-    }
+    var request =
+        UsageRequest.newBuilder()
+            .setNamePrefix(parameters.getOrDefault("prefix", ""))
+            .setLimit(parseIndex(parameters, "limit", 10));
     UsageServices.queryUsage(control, principal, request.build(), callback);
   }
 
@@ -133,61 +146,41 @@ final class ConsoleApi {
                         group -> principal == null ? group : principal.filterRanges(group))));
   }
 
-  private void lookupTopic(String name, Consumer<Result<TopicInfo>> callback) {
-    topicAdmin.executeOperation(
-        Operations.createLookup(name),
-        TIMEOUT_NANOS,
-        result -> callback.accept(result.map(OperationResult::getTopic)));
-  }
-
-  private void listSegments(
-      String name, Map<String, String> parameters, Consumer<Result<Object>> callback) {
-    int rangeIndex;
-    long fromOffset;
-    try {
-      rangeIndex =
-          (int) Units.parseInteger(parameters.getOrDefault("range", "0"), 0, Integer.MAX_VALUE);
-      fromOffset = Units.parseInteger(parameters.getOrDefault("from", "0"), 0, Long.MAX_VALUE);
-    } catch (IllegalArgumentException e) {
-      callback.accept(
-          Result.ofFailure(
-              ErrorCode.INVALID_REQUEST, "parameter range or from is invalid: " + e.getMessage()));
-      return;
+  private void queryActivity(Map<String, String> parameters, Consumer<Result<Object>> callback) {
+    Consumer<UsageTables> completion =
+        tables -> callback.accept(Result.ofValue(ActivityView.fromTables(tables, principal)));
+    if (parameters.containsKey("broker")) {
+      queries.queryBrokerActivity(parseIndex(parameters, "broker", 0), completion);
+    } else {
+      queries.queryClusterActivity(completion);
     }
-    lookupTopic(
-        name,
-        Result.forwardFailure(
-            callback,
-            topic -> {
-              var request =
-                  ListSegments.newBuilder()
-                      .setRange(TopicId.fromKey(topic.getTopicId()).getRangeId(rangeIndex).toKey())
-                      .setFromOffset(fromOffset)
-                      .setLimit(MAX_SEGMENT_COUNT);
-              topicAdmin.executeOperation(
-                  Operation.newBuilder().setListSegments(request).build(),
-                  TIMEOUT_NANOS,
-                  result ->
-                      callback.accept(
-                          result.map(value -> describeSegments(value.getSegmentPage()))));
-            }));
   }
 
-  private SegmentListing describeSegments(SegmentPage page) {
-    var classifier =
-        new ReplicaClassifier(
-            control.membership(), control.environment().clock(), /* gracePeriodNanos= */ 0);
-    return new SegmentListing(
-        page,
-        page.getSegmentsList().stream()
-            .map(segment ->
-                segment.getReplicasList().stream()
-                    .map(replica ->
-                        segment.hasEndOffset()
-                            ? classifier.isReadable(replica)
-                            : classifier.isRunning(replica))
-                    .toList())
-            .toList());
+  private void readRecords(TopicQueries topic, int rangeIndex, Consumer<Result<Object>> callback) {
+    Failure denial =
+        principal == null
+            ? null
+            : principal.checkAccess(Permission.READ, ResourceKind.TOPIC, topic.name());
+    if (denial != null) {
+      callback.accept(Result.ofFailure(denial));
+    } else {
+      topic.inspectRange(rangeIndex, /* includesRecords= */ true, widenCallback(callback));
+    }
+  }
+
+  private static int parseIndex(Map<String, String> parameters, String name, int defaultValue) {
+    return (int) parseInteger(parameters, name, defaultValue, Integer.MAX_VALUE);
+  }
+
+  private static long parseInteger(
+      Map<String, String> parameters, String name, long defaultValue, long maxValue) {
+    String text = parameters.get(name);
+    try {
+      return text == null ? defaultValue : Units.parseInteger(text, 0, maxValue);
+    } catch (IllegalArgumentException e) {
+      throw new InvalidParameterException(
+          "parameter " + name + " is invalid: " + e.getMessage(), e);
+    }
   }
 
   private static <T> Consumer<Result<T>> widenCallback(Consumer<Result<Object>> callback) {

@@ -16,6 +16,7 @@ import io.seglog.security.policy.Permission;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerConfig;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.usage.ConsoleQueries;
 import io.seglog.server.usage.UsageServices;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -54,9 +55,11 @@ public final class HttpListener {
   private static final Set<String> CLUSTER_PATHS = Set.of("/metrics", "/api/health");
 
   private final Broker broker;
+  private final ConsoleQueries queries;
 
   private HttpListener(Broker broker) {
     this.broker = broker;
+    queries = new ConsoleQueries(broker);
   }
 
   public static void startListener(Broker broker) throws IOException {
@@ -154,10 +157,13 @@ public final class HttpListener {
               UsageMetricsPage::formatResponse);
       case "/" -> readAsset("index.html", "text/html; charset=utf-8");
       case "/console.js",
+          "/activity.js",
           "/cluster.js",
           "/dom.js",
           "/groups.js",
           "/panels.js",
+          "/plot.js",
+          "/records.js",
           "/topics.js",
           "/usage.js" ->
           readAsset(path.substring(1), "text/javascript; charset=utf-8");
@@ -180,7 +186,8 @@ public final class HttpListener {
         .forEach(parts -> parameters.put(parts[0], URLDecoder.decode(parts[1], UTF_8)));
     return this.<Object>queryControlLoop(
         callback ->
-            new ConsoleApi(broker.controlLoop(), principal).answerQuery(path, parameters, callback),
+            new ConsoleApi(broker.controlLoop(), queries, principal)
+                .answerQuery(path, parameters, callback),
         ConsoleJson::formatResponse);
   }
 

@@ -20,11 +20,13 @@ import io.seglog.runtime.rpc.RefusedBrokers;
 import io.seglog.server.degradation.DegradationReport;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -203,12 +205,16 @@ final class HealthReport {
     addShardProblems();
     addVoterCountProblem(ShardPlacement.computeVoterCount(acceptingIds.size()));
     addAuditProblem();
-    stalledRanges.stream()
-        .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
-        .forEach(this::addRangeProblem);
-    lostSegmentRanges.stream()
-        .limit(ShardHealthScanner.MAX_STALLED_RANGE_COUNT)
-        .forEach(this::addLostSegmentProblem);
+    addRangeProblems(
+        stalledRanges,
+        health.getCounts().getStalledCount(),
+        this::addRangeProblem,
+        "%d more ranges take no appends");
+    addRangeProblems(
+        lostSegmentRanges,
+        lostSegmentRanges.size(),
+        this::addLostSegmentProblem,
+        "at least %d more ranges have a sealed segment that consumers cannot read");
     addRangeLimitProblem();
     addSegmentProblems(health.getCounts());
     addTwoCopyProblem();
@@ -379,6 +385,27 @@ final class HealthReport {
                   formatIds(criticalDomains)),
           "stop only one broker there at a time; the replicas spread by themselves once brokers"
               + " elsewhere accept segments");
+    }
+  }
+
+  /** Sorts the ranges, because the shards answer in any order. */
+  private void addRangeProblems(
+      List<StalledRange> ranges,
+      long totalCount,
+      Consumer<StalledRange> addRange,
+      String omissionFormat) {
+    int listedCount = Math.min(ranges.size(), ShardHealthScanner.MAX_STALLED_RANGE_COUNT);
+    ranges.stream()
+        .sorted(
+            Comparator.comparing(StalledRange::getTopicName)
+                .thenComparingInt(StalledRange::getRangeIndex))
+        .limit(listedCount)
+        .forEach(addRange);
+    if (totalCount > listedCount) {
+      addProblem(
+          true,
+          omissionFormat.formatted(totalCount - listedCount) + ", and are not listed",
+          "resolve the listed ranges, then look again");
     }
   }
 

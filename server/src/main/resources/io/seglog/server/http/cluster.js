@@ -1,11 +1,12 @@
 // @ts-check
 // Renders the overall status, the health, the brokers and the shards.
 
-import { createBox, createElement, createError, createLink, createNote, formatBytes, formatCount } from "./dom.js";
+import { createBox, createElement, createError, createLink, createNote, formatBytes, formatCount, formatIds } from "./dom.js";
 import { getSelection } from "./panels.js";
 
 const MAX_LABELED_BROKER_COUNT = 150;
 const MAX_LOAD_LEVEL = 5;
+const FALLBACK_LINKS_PER_DATACENTER = 3;
 
 /** @typedef {import("./dom.js").Child} Child */
 /** @typedef {import("./panels.js").Message} Message */
@@ -43,7 +44,7 @@ export function renderHealth({ counts = {}, problems, unavailableShardIds }) {
       ...figures,
       isPartial ? "" : createBox("figure", createElement("b", {}, progress), progressText),
     ),
-    isPartial ? createError(`The totals omit shards ${unavailableShardIds.join(", ")}, which did not answer.`) : "",
+    isPartial ? createError(`The totals omit shards ${formatIds(unavailableShardIds)}, which did not answer.`) : "",
     ...problems.map((/** @type {Message} */ problem) =>
       createNote(`${problem.description}. Remedy: ${problem.remedy}`, problem.unavailable ? "error" : ""),
     ),
@@ -72,8 +73,18 @@ function describeSelectedCell(cells, kind) {
  */
 const hasCurrentLoad = ({ liveness, lost }) => liveness === "ALIVE" && !lost;
 
+/** @type {(broker: Message) => boolean} */
+export const isDegraded = ({ load, liveness, lost }) => !!load.degradation && liveness !== "DEAD" && !lost;
+
+/** @type {(broker: Message) => string} */
+export const describeDegradation = ({ load: { degradation } }) =>
+  `${degradation.slowObserverCount} of ${degradation.observerCount} peers measured ${degradation.delayMillis} ms ` +
+  `(${degradation.writeWaitMillis} ms in its loops and disk), against ${degradation.referenceDelayMillis} ms elsewhere.`;
+
 /** @type {(broker: Message, maxRate: number) => string} */
-function getBrokerState({ load, liveness, state, lost }, maxRate) {
+function getBrokerState(broker, maxRate) {
+  const { load, liveness, state, lost } = broker;
+  if (isDegraded(broker)) return "slow";
   if (lost || (liveness === "ALIVE" && state !== "ACTIVE")) return "inactive";
   if (liveness === "DEAD") return "unavailable";
   if (liveness === "SUSPECT" || load.refusesSegments) return "degraded";
@@ -87,7 +98,8 @@ function describeBroker(broker) {
     `Broker ${info.brokerId} at ${info.host}:${info.port}: ${lost ? "LOST" : liveness}, ${state}. ` +
     `${hasCurrentLoad(broker) ? "" : "Last report: "}${formatBytes(load.writeBytesPerSecond)}/s written, ` +
     `${formatCount(load.activeReplicaCount)} active replicas, ${formatBytes(load.freeDiskBytes)} free` +
-    `${load.refusesSegments ? ", takes no new segments" : ""}.`
+    `${load.refusesSegments ? ", takes no new segments" : ""}.` +
+    `${isDegraded(broker) ? ` It is slow, and hands over its load: ${describeDegradation(broker)}` : ""}`
   );
 }
 
@@ -117,11 +129,29 @@ export function renderBrokers(cluster) {
   return [
     createBox(brokers.length > MAX_LABELED_BROKER_COUNT ? "columns dense" : "columns", ...datacenters),
     createNote(
-      `Darker blue writes more, up to ${formatBytes(maxRate)}/s. Red: down. ` +
+      `Darker blue writes more, up to ${formatBytes(maxRate)}/s. Red: down. Purple: slow. ` +
         "Orange: suspected, or a disk problem. Gray: draining or lost.",
     ),
     describeSelectedCell([...cellsByBroker.values()], "broker"),
   ];
+}
+
+/**
+ * Links to the same selection on other brokers, by the last answer of this one.
+ * @type {(cluster: Message) => Child[]}
+ */
+export function renderFallback({ brokers, brokerId }) {
+  const candidates = /** @type {Message[]} */ (brokers).filter(
+    (broker) => broker.info.brokerId !== brokerId && hasCurrentLoad(broker) && !isDegraded(broker),
+  );
+  const links = groupBrokers(candidates, "datacenter").flatMap(([datacenter, members]) =>
+    members.slice(0, FALLBACK_LINKS_PER_DATACENTER).map(({ info }) => {
+      const host = info.host.includes(":") ? `[${info.host}]` : info.host;
+      const href = `${location.protocol}//${host}:${info.httpPort}/${location.hash}`;
+      return createElement("a", { href, "data-key": String(info.brokerId) }, `Broker ${info.brokerId} (${datacenter})`);
+    }),
+  );
+  return links.length ? [`Broker ${brokerId} does not answer. Open this page on:`, ...links] : [];
 }
 
 /** @type {(cluster: Message, health: Message) => Child[]} */

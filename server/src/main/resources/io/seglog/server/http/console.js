@@ -1,11 +1,13 @@
 // @ts-check
 // Decides when each panel of the console is loaded.
 
-import { createStatus, renderBrokers, renderHealth, renderShards, renderStatus } from "./cluster.js";
+import { loadPlots, renderCauses } from "./activity.js";
+import { createStatus, renderBrokers, renderFallback, renderHealth, renderShards, renderStatus } from "./cluster.js";
 import { createElement } from "./dom.js";
 import { loadGroup, renderGroups } from "./groups.js";
-import { createFragment, fetchJson, getPanel, getSelection, updatePanel } from "./panels.js";
-import { loadTopic, loadTopics } from "./topics.js";
+import { createFragment, fetchJson, getPanel, getSelection, UnreachableError, updatePanel } from "./panels.js";
+import { loadRecords } from "./records.js";
+import { clearTopicUsage, loadTopic, loadTopics } from "./topics.js";
 import { loadUsage } from "./usage.js";
 
 const REFRESH_INTERVAL_MILLIS = 5000;
@@ -21,6 +23,10 @@ let cluster = fetchJson("cluster");
 let health = fetchJson("health");
 /** @type {Promise<Message> | undefined} */
 let groups;
+/** @type {Promise<Message> | undefined} */
+let activity;
+/** @type {Message | undefined} */
+let lastCluster;
 let brokerCount = 0;
 /** @type {Map<HTMLInputElement, number>} */
 const typingTimersByInput = new Map();
@@ -36,7 +42,15 @@ function showCluster() {
     brokerCount = brokers.length;
     return [`Cluster ${clusterId}, as seen by broker ${brokerId}`];
   });
+  const fallback = cluster.then(
+    (answer) => {
+      lastCluster = answer;
+      return [];
+    },
+    (error) => (lastCluster && error instanceof UnreachableError ? renderFallback(lastCluster) : []),
+  );
   return Promise.all([
+    updatePanel("fallback", fallback),
     updatePanel("identity", identity),
     updatePanel(
       "status",
@@ -73,19 +87,37 @@ function refreshCluster() {
 const showGroups = () => updatePanel("groups", (groups ??= fetchJson("groups")).then(renderGroups));
 
 /** @type {() => Promise<unknown>} */
+function showActivity() {
+  activity ??= fetchJson("activity");
+  return Promise.all([
+    updatePanel("plots", loadPlots(activity)),
+    updatePanel(
+      "causes",
+      Promise.all([activity, cluster]).then((answers) => renderCauses(...answers)),
+    ),
+  ]);
+}
+
+/** @type {() => Promise<unknown>} */
+const showClusterWideAnswers = () => Promise.all([showGroups(), showActivity()]);
+
+/** @type {() => Promise<unknown>} */
 async function refreshDetails() {
   if (showsUsage()) return;
   return Promise.all([
     updatePanel("topics", loadTopics()),
     updatePanel("topic", loadTopic()),
+    updatePanel("records", loadRecords()),
     updatePanel("group", loadGroup()),
   ]);
 }
 
-/** @type {() => Promise<void>} */
+/** @type {() => Promise<unknown>} */
 function refreshClusterWideQuery() {
   groups = undefined;
-  return showsUsage() ? updatePanel("usage", loadUsage()) : showGroups();
+  activity = undefined;
+  clearTopicUsage();
+  return showsUsage() ? updatePanel("usage", loadUsage()) : showClusterWideAnswers();
 }
 
 /** @type {(refresh: () => Promise<unknown>, getIntervalMillis: () => number) => void} */
@@ -110,13 +142,14 @@ async function showSelection() {
   }
   getPanel("overview-page").hidden = showsUsage();
   getPanel("usage-page").hidden = !showsUsage();
-  if (changesPage) markPanelsStale(showsUsage() ? "#usage" : "#topics, #topic, #groups, #group");
-  const showList = showsUsage() || changesPage ? refreshClusterWideQuery : showGroups;
-  showList();
-  const clusterUpdate = showCluster();
+  if (changesPage) markPanelsStale(showsUsage() ? "#usage" : "#plots, #causes, #topics, #topic, #records, #groups, #group");
+  const showList = showsUsage() || changesPage ? refreshClusterWideQuery : showClusterWideAnswers;
+  const clusterUpdate = Promise.all([showList(), showCluster()]);
   // The first update of the cluster's panels moves the details down.
-  await Promise.all([refreshDetails(), brokerCount ? undefined : clusterUpdate]);
-  const openedId = ["topic", "group"].find((id) => selection[id] && (changesPage || selection[id] !== previous[id]));
+  await Promise.all([refreshDetails(), brokerCount && !changesPage ? undefined : clusterUpdate]);
+  const openedId = ["records", "topic", "group"].find(
+    (id) => selection[id] && (changesPage || selection[id] !== previous[id]),
+  );
   if (openedId && selection === shownSelection) getPanel(openedId).scrollIntoView({ block: "nearest" });
 }
 

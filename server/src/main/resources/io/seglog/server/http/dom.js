@@ -1,11 +1,20 @@
 // @ts-check
 // Builds and updates elements. Text from the cluster enters the page only as text nodes and attributes.
 
+const MAX_LISTED_ID_COUNT = 12;
+
 /** @typedef {Node | string} Child */
 
 /** @type {(tag: string, attributes?: Record<string, string>, ...children: Child[]) => HTMLElement} */
-export function createElement(tag, attributes = {}, ...children) {
-  const element = document.createElement(tag);
+export const createElement = (tag, attributes = {}, ...children) =>
+  fillElement(document.createElement(tag), attributes, children);
+
+/** @type {(tag: string, attributes: Record<string, string>, ...children: Child[]) => Element} */
+export const createSvgElement = (tag, attributes, ...children) =>
+  fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+/** @type {<E extends Element>(element: E, attributes: Record<string, string>, children: Child[]) => E} */
+function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children);
   return element;
@@ -58,9 +67,21 @@ export function formatBytes(bytes) {
   return `${Number((Number(bytes) / 1000 ** exponent).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][exponent]}`;
 }
 
+/** @type {(micros: number) => string} */
+export function formatMicros(micros) {
+  const [divisor, unit] = micros < 1000 ? [1, "µs"] : micros < 1e6 ? [1000, "ms"] : [1e6, "s"];
+  return `${Number((micros / divisor).toPrecision(3)).toLocaleString("en")} ${unit}`;
+}
+
+/** @type {(ids: number[]) => string} */
+export function formatIds(ids) {
+  const text = ids.toSorted((first, second) => first - second).slice(0, MAX_LISTED_ID_COUNT).join(", ");
+  return ids.length > MAX_LISTED_ID_COUNT ? `${text} and ${formatCount(ids.length - MAX_LISTED_ID_COUNT)} more` : text;
+}
+
 /** @type {(node: Node) => string} */
 const getKey = (node) =>
-  node instanceof HTMLElement ? `${node.nodeName} ${node.dataset.key ?? node.classList[0]}` : "";
+  node instanceof Element ? `${node.nodeName} ${node.getAttribute("data-key") ?? node.classList[0]}` : "";
 
 /**
  * Makes the children of `parent` equal to `children`. It reuses the nodes that have the same key, because a replaced node

@@ -8,6 +8,8 @@ const REQUEST_TIMEOUT_MILLIS = 8000;
 /** @typedef {import("./dom.js").Child} Child */
 /** @typedef {Record<string, any>} Message A message of the broker, as protobuf JSON. */
 
+export class UnreachableError extends Error {}
+
 /** @type {() => Record<string, string>} */
 export const getSelection = () => Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
 
@@ -26,7 +28,7 @@ export async function fetchJson(query, parameters = {}) {
     return await response.json();
   } catch (error) {
     if (!signal.aborted && !(error instanceof TypeError)) throw error;
-    throw new Error(`The broker at ${location.host} does not answer. Open the console of another broker.`);
+    throw new UnreachableError(`The broker at ${location.host} does not answer.`);
   }
 }
 

@@ -1,7 +1,7 @@
 // @ts-check
 // Loads the rankings of topics, prefixes and principals, and the storage quotas.
 
-import { createBox, createElement, createError, createLink, createNote, createTable, formatBytes } from "./dom.js";
+import { createBox, createElement, createError, createLink, createNote, createTable, formatBytes, formatIds } from "./dom.js";
 import { fetchJson, getSelection } from "./panels.js";
 import { createTopicLink } from "./topics.js";
 
@@ -61,7 +61,7 @@ export async function loadUsage() {
   const usage = await fetchJson("usage", { prefix, limit: String(RANKED_COUNT) });
   const omissions = Object.entries({ brokers: usage.missingBrokerIds, shards: usage.missingShardIds })
     .filter(([, ids]) => ids.length)
-    .map(([kind, ids]) => createError(`The figures omit ${kind} ${ids.join(", ")}, which did not answer.`));
+    .map(([kind, ids]) => createError(`The figures omit ${kind} ${formatIds(ids)}, which did not answer.`));
   const totals = FIGURES.map(({ field, label, unit }) => {
     const text = `${omissions.length ? "at least " : ""}${formatBytes(usage.total?.[field] ?? 0)}${unit}`;
     return createBox("figure", createElement("b", {}, text), label);
