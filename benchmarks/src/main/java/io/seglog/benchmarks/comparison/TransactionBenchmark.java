@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FeatureUpdate;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -107,14 +108,27 @@ public final class TransactionBenchmark implements Callable<Integer> {
   /** With the default backoff of 20 ms, each of Kafka's transactions would wait that long. */
   private void runKafka() throws IOException, ExecutionException, InterruptedException {
     try (var processes = new PeerProcesses("kafka", rounds.directory)) {
-      measureSystem(
-          "kafka",
+      String bootstrap =
           KafkaCluster.startCluster(
               processes,
               /* syncsEachWrite= */ false,
               BROKER_COUNT,
               "2g",
-              Map.of("add.partitions.to.txn.retry.backoff.ms", 1)));
+              Map.of("add.partitions.to.txn.retry.backoff.ms", 1));
+      enableTransactionVersion2(bootstrap);
+      measureSystem("kafka", bootstrap);
+    }
+  }
+
+  /**
+   * A cluster that {@code kafka-storage.sh} has not formatted has no {@code transaction.version},
+   * with which the client waits 20 ms for the markers of its previous transaction.
+   */
+  private static void enableTransactionVersion2(String bootstrap)
+      throws ExecutionException, InterruptedException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+      var update = new FeatureUpdate((short) 2, FeatureUpdate.UpgradeType.UPGRADE);
+      admin.updateFeatures(Map.of("transaction.version", update)).all().get();
     }
   }
 
@@ -142,6 +156,7 @@ public final class TransactionBenchmark implements Callable<Integer> {
                 .toList();
       }
       verifyRecords(bootstrap, topic, results);
+      verifyTransactionVersion2(bootstrap, topic + "-0");
       long[] latenciesNanos =
           results.stream()
               .flatMapToLong(result -> result.latenciesNanos().stream().mapToLong(Long::longValue))
@@ -184,6 +199,24 @@ public final class TransactionBenchmark implements Callable<Integer> {
       }
     }
     return new ProducerResult(commitCount, latenciesNanos.build().boxed().toList());
+  }
+
+  /** Only version 2 raises the epoch with each transaction. */
+  private static void verifyTransactionVersion2(String bootstrap, String transactionalId)
+      throws ExecutionException, InterruptedException {
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+      if (admin
+              .describeTransactions(List.of(transactionalId))
+              .description(transactionalId)
+              .get()
+              .producerEpoch()
+          == 0) {
+        throw new IllegalStateException(
+            "transactionalId="
+                + transactionalId
+                + " has epoch 0, so it has not used transaction.version=2");
+      }
+    }
   }
 
   private void verifyRecords(String bootstrap, String topic, List<ProducerResult> results) {
