@@ -64,7 +64,7 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
 
   @Override
   void requestWakeup() {
-    if (isRunScheduled || !process.isRunnable() || (tasks.isEmpty() && networkEvents.isEmpty())) {
+    if (isRunScheduled || !isRunnable() || (tasks.isEmpty() && networkEvents.isEmpty())) {
       return;
     }
     long pollDelayNanos = tasks.isEmpty() ? pacing.getPollDelayNanos() : 0;
@@ -112,7 +112,7 @@ final class SimulatedEventLoop extends SimulatedThread implements EventLoop {
   }
 
   private void runQueue(Queue<Runnable> queue, int maxCount, Runnable continuation) {
-    for (int i = 0; i < maxCount && !queue.isEmpty() && process.isRunnable(); i++) {
+    for (int i = 0; i < maxCount && !queue.isEmpty() && isRunnable(); i++) {
       if (isTimeSliceUsed()) {
         int remainingCount = maxCount - i;
         awaitCpu(() -> runQueue(queue, remainingCount, continuation));

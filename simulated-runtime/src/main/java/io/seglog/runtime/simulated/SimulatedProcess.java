@@ -104,6 +104,11 @@ public final class SimulatedProcess implements Host {
     threads.forEach(SimulatedThread::requestWakeup);
   }
 
+  /** Stops for good the threads whose names start with {@code namePrefix}, like a deadlock. */
+  public void pauseThreads(String namePrefix) {
+    threads.forEach(thread -> thread.pauseIfNamed(namePrefix));
+  }
+
   boolean isRunnable() {
     return alive && !paused;
   }

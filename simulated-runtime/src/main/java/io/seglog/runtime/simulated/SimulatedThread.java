@@ -13,6 +13,7 @@ abstract class SimulatedThread implements Executor {
   final Queue<Runnable> tasks = new ArrayDeque<>();
   private final String name;
   private final SimulatedCpu cpu;
+  private boolean paused;
   private long unservedNanos;
   private long cpuNanos;
   private long runQueueNanos;
@@ -35,6 +36,14 @@ abstract class SimulatedThread implements Executor {
       tasks.add(task);
       requestWakeup();
     }
+  }
+
+  final boolean isRunnable() {
+    return !paused && process.isRunnable();
+  }
+
+  final void pauseIfNamed(String namePrefix) {
+    paused |= name.startsWith(namePrefix);
   }
 
   final long getCpuNanos() {

@@ -26,7 +26,7 @@ final class SimulatedWorker extends SimulatedThread {
 
   @Override
   void requestWakeup() {
-    if (busy || !process.isRunnable() || tasks.isEmpty()) {
+    if (busy || !isRunnable() || tasks.isEmpty()) {
       return;
     }
     busy = true;
@@ -36,7 +36,7 @@ final class SimulatedWorker extends SimulatedThread {
   }
 
   private void runNextTask(long remainingNanos) {
-    if (process.isRunnable() && !disk.isHung()) {
+    if (isRunnable() && !disk.isHung()) {
       runTask(tasks.remove());
       long delayNanos = remainingNanos + disk.takeBadSectorDelayNanos();
       chargeCpu(SimulatedCpu.DISK_TASK_NANOS);
