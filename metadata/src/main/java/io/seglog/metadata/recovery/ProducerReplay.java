@@ -37,6 +37,7 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
       updateTransactions(SealedTransactions::applyGap);
     }
     if (scan.brokerId().isEmpty()) {
+      // It may hold the range's first transactional batch.
       updateTransactions(transactions -> transactions.skipSegment(segment));
       return null;
     }
@@ -65,9 +66,9 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
   }
 
   private void updateTransactions(UnaryOperator<SealedTransactions> change) {
-    if (record.hasTransactions()) {
-      record.setTransactions(
-          change.apply(SealedTransactions.fromRecord(record.getTransactions())).toRecord());
+    SealedTransactions changed = change.apply(SealedTransactions.fromRecord(record.getTransactions()));
+    if (changed.isPresent()) {
+      record.setTransactions(changed.toRecord());
     }
   }
 }

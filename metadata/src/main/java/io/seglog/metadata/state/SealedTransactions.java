@@ -36,7 +36,7 @@ public final class SealedTransactions {
     return record.toBuilder().clearAborts().build();
   }
 
-  boolean isPresent() {
+  public boolean isPresent() {
     return record.getEndOffset() > 0;
   }
 

@@ -53,6 +53,7 @@ final class OpenTransaction {
 
   /** Continues with the same transaction in the table of a later segment. */
   void setTransaction(Transaction restored) {
+    restored.inheritAge(transaction);
     transaction = restored;
   }
 

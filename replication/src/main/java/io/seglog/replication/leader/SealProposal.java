@@ -141,13 +141,12 @@ final class SealProposal {
     if (table == null) {
       return end.seal();
     }
-    RangeTransactions snapshot =
-        table.createSnapshot(end.seal().getEndOffset(), context.getSeconds());
+    long endOffset = end.seal().getEndOffset();
     return end.seal().toBuilder()
         .setTransactions(
             end.seal().getUnclean()
-                ? snapshot
-                : AbortedIntervals.summarizeAborts(snapshot, baseOffset))
+                ? table.createUncleanSnapshot(endOffset, context.getSeconds())
+                : AbortedIntervals.summarizeAborts(table.createSnapshot(endOffset, context.getSeconds()), baseOffset))
         .build();
   }
 

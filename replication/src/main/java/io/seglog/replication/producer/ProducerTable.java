@@ -61,6 +61,9 @@ public final class ProducerTable {
   /** Null until the range has a transactional batch. */
   private @Nullable TransactionTable transactions;
 
+  /** The base offset of the last empty batch, which stands for lost ones, or -1. */
+  private long gapOffset = -1;
+
   /** Counts this table, with all its later changes, in {@code newUsage} only. */
   public void attachUsage(ProducerUsage newUsage) {
     detachUsage();
@@ -215,6 +218,11 @@ public final class ProducerTable {
       if (batch.isControl()) {
         // It has no sequence, and would reset those of a version 1 producer.
         return;
+      }
+    } else if (batch.getRecordCount() == 0) {
+      gapOffset = batch.getBaseOffset();
+      if (transactions != null) {
+        transactions.recordGap(gapOffset);
       }
     }
     long producerId = batch.getProducerId();
@@ -418,6 +426,9 @@ public final class ProducerTable {
     long oldHeapBytes = getHeapBytes();
     if (transactions == null) {
       transactions = new TransactionTable();
+      if (gapOffset >= 0) {
+        transactions.recordGap(gapOffset);
+      }
     }
     transactions.recordBatch(batch, nowSeconds);
     addUsage(0, getHeapBytes() - oldHeapBytes);

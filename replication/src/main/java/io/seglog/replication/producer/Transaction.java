@@ -3,7 +3,7 @@ package io.seglog.replication.producer;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One transaction of one producer id in one range. Only {@link TransactionTable} changes it. */
+/** One transaction of one producer id in one range. */
 public final class Transaction {
   static final long NO_MARKER = Long.MAX_VALUE;
 
@@ -15,6 +15,12 @@ public final class Transaction {
   int openSeconds;
   int endSeconds;
   boolean precedesGap;
+
+  /** The first offset of the last lost batches that a scan has passed since it opened, or -1. */
+  long gapOffset = -1;
+
+  /** From this offset on, its batches may be those of a later one whose {@code BEGIN} is lost. */
+  long ambiguousOffset = Long.MAX_VALUE;
 
   /** The producer's preceding transaction, for as long as a seal may end below this one. */
   @Nullable Transaction previous;
@@ -52,6 +58,11 @@ public final class Transaction {
   /** Returns whether the range may have lost batches, and with them a marker, since it opened. */
   public boolean precedesGap() {
     return precedesGap;
+  }
+
+  /** Takes the age of an earlier copy, because the age in a seal does not advance. */
+  public void inheritAge(Transaction earlier) {
+    openSeconds = Math.min(openSeconds, earlier.openSeconds);
   }
 
   /** Returns a lower bound of the time since the transaction opened. */

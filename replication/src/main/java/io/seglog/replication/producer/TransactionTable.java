@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.RangeTransactions;
@@ -52,6 +53,7 @@ public final class TransactionTable {
   private final List<AbortedInterval> aborts;
   private final long sealedAbortEndOffset;
   private long endOffset;
+  private boolean hasGap;
 
   // These summarize what discardEndedTransactions has removed.
   private long discardedFirstOffset = Long.MAX_VALUE;
@@ -133,8 +135,13 @@ public final class TransactionTable {
     }
     if (transaction == null || !transaction.isOpen()) {
       transaction = openTransaction(batch, nowSeconds);
+      if (hasGap && !isBegin) {
+        transaction.ambiguousOffset = batch.getBaseOffset();
+      }
     }
-    if (control != null) {
+    if (control != null && control.number() != transaction.number) {
+      // A version 1 transaction has lost its marker together with the next BEGIN.
+      abortBatchesBeforeGap(transaction);
       transaction.number = control.number();
     }
     if (control != null && !isBegin) {
@@ -145,6 +152,25 @@ public final class TransactionTable {
           nowSeconds);
     }
     endOffset = batch.getEndOffset();
+  }
+
+  /** Records that the batches at {@code offset} are lost, which may include any marker. */
+  public void recordGap(long offset) {
+    hasGap = true;
+    for (Transaction open : listOpenTransactions()) {
+      open.gapOffset = offset;
+      open.ambiguousOffset = Math.min(open.ambiguousOffset, offset);
+    }
+  }
+
+  /** Returns whether an open transaction may have lost its marker in a recorded gap. */
+  public boolean hasOpenTransactionBeforeGap() {
+    return listOpenTransactions().stream().anyMatch(open -> open.gapOffset >= 0);
+  }
+
+  /** Lists the batches that precede a gap in each open transaction as aborted. */
+  public void abortOpenBatchesBeforeGaps() {
+    listOpenTransactions().forEach(this::abortBatchesBeforeGap);
   }
 
   /**
@@ -213,6 +239,22 @@ public final class TransactionTable {
         .build();
   }
 
+  /**
+   * As {@link #createSnapshot}, for an unclean seal. A version 1 batch does not name its transaction,
+   * so one that follows a gap and has no marker would get the outcome of an earlier transaction.
+   * The result lists such batches as aborted.
+   */
+  public RangeTransactions createUncleanSnapshot(long limitOffset, int nowSeconds) {
+    RangeTransactions.Builder snapshot = createSnapshot(limitOffset, nowSeconds).toBuilder();
+    for (Transaction open : listOpenTransactions()) {
+      if (open.ambiguousOffset < limitOffset) {
+        snapshot.addAborts(
+            AbortedIntervals.createInterval(open.producerId, open.ambiguousOffset, limitOffset));
+      }
+    }
+    return snapshot.build();
+  }
+
   private boolean isExpired(Transaction closed, int nowSeconds) {
     return nowSeconds - closed.endSeconds
         > (latestByProducer.size() >= MAX_ENTRY_COUNT / 2
@@ -255,6 +297,17 @@ public final class TransactionTable {
       aborts.add(
           AbortedIntervals.createInterval(
               transaction.producerId, transaction.firstOffset, markerOffset));
+    }
+  }
+
+  private void abortBatchesBeforeGap(Transaction transaction) {
+    long gapOffset = transaction.gapOffset;
+    if (gapOffset >= 0) {
+      aborts.add(
+          Searches.findFirstIndex(
+              aborts.size(), index -> aborts.get(index).getMarkerOffset() > gapOffset),
+          AbortedIntervals.createInterval(
+              transaction.producerId, transaction.firstOffset, gapOffset));
     }
   }
 

@@ -27,7 +27,15 @@ public final class AbortFilter {
     aborts.forEach(abort ->
         abortsByProducer
             .computeIfAbsent(abort.getProducerId(), _ -> new TreeMap<>())
-            .put(abort.getFirstOffset(), abort.getMarkerOffset()));
+            .merge(abort.getFirstOffset(), abort.getMarkerOffset(), Math::max));
+    // A scan of a damaged segment can find an interval within one that the shard lists.
+    for (NavigableMap<Long, Long> intervals : abortsByProducer.values()) {
+      long markerOffset = -1;
+      for (Map.Entry<Long, Long> interval : intervals.entrySet()) {
+        markerOffset = Math.max(markerOffset, interval.getValue());
+        interval.setValue(markerOffset);
+      }
+    }
   }
 
   /** Returns whether {@code batch} has records of an aborted transaction. */

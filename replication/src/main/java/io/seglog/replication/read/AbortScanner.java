@@ -108,10 +108,9 @@ public final class AbortScanner {
         waitersBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>());
     waiters.add(callback);
     if (waiters.size() == 1) {
-      long endOffset = Math.min(interval.getMarkerOffset() + 1, segment.getEndOffset());
       limiter.<Result<List<AbortedInterval>>>submitTask(
           done ->
-              new Scan(segmentId, segment, endOffset, done).readChunk(interval.getFirstOffset()),
+              new Scan(segmentId, segment, interval.getMarkerOffset(), done).readChunk(interval.getFirstOffset()),
           result -> {
             if (result.isSuccess()) {
               abortsBySegment.putValue(segmentId, result.getValue());
@@ -122,26 +121,33 @@ public final class AbortScanner {
     }
   }
 
+  /** Counts a transaction as aborted if an unclean seal may have lost its abort marker. */
   private final class Scan {
     private final SegmentId segmentId;
     private final SegmentInfo segment;
-    private final long endOffset;
+    private final long lastMarkerOffset;
     private final Consumer<Result<List<AbortedInterval>>> callback;
     private final TransactionTable table = new TransactionTable();
 
     Scan(
         SegmentId segmentId,
         SegmentInfo segment,
-        long endOffset,
+        long lastMarkerOffset,
         Consumer<Result<List<AbortedInterval>>> callback) {
       this.segmentId = segmentId;
       this.segment = segment;
-      this.endOffset = endOffset;
+      this.lastMarkerOffset = lastMarkerOffset;
       this.callback = callback;
     }
 
     void readChunk(long offset) {
-      if (offset >= endOffset) {
+      if (offset >= segment.getEndOffset()
+          || (offset > lastMarkerOffset && !table.hasOpenTransactionBeforeGap())) {
+        if (lastMarkerOffset >= segment.getEndOffset()) {
+          // The segment's seal is lost, so no later seal lists the aborts that began in it.
+          table.recordGap(segment.getEndOffset());
+        }
+        table.abortOpenBatchesBeforeGaps();
         callback.accept(Result.ofValue(table.getAborts()));
         return;
       }
@@ -164,6 +170,8 @@ public final class AbortScanner {
           Frames.readVerifiedBatch(remaining, batch);
           if (batch.isTransactional()) {
             table.recordBatch(batch, /* nowSeconds= */ 0);
+          } else if (batch.getRecordCount() == 0 && batch.getBaseOffset() <= lastMarkerOffset) {
+            table.recordGap(batch.getBaseOffset());
           }
         }
       } catch (MalformedDataException e) {

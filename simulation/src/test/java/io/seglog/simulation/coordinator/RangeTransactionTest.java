@@ -178,6 +178,21 @@ final class RangeTransactionTest {
   }
 
   @Test
+  void abortsTimedOutTransactionOfIdleRangeThatRereadsItsState() {
+    var idle = new RangeProbe(cluster, "idle", Map.of("segment.ms", "1000"));
+    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
+    assertThat(producer.sendValue(idle.topic, "abandoned")).isEqualTo(Errors.NONE);
+
+    for (int seconds = 0; seconds < 55; seconds += 5) {
+      cluster.shards.runSeconds(5);
+      assertThat(idle.findEndOffset(Isolation.READ_COMMITTED)).isZero();
+    }
+    cluster.shards.runSeconds(17);
+
+    assertThat(idle.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2);
+  }
+
+  @Test
   void holdsTransactionWithUnknownOutcomeUntilOperatorEndsIt() {
     WireProducer producer = sendValue(Protocol.VERSION_2, "unknown");
     cluster.changeRecord(producer.id, _ -> null);

@@ -48,6 +48,8 @@ final class TransactionRebuildTest {
       TopicId.fromKey(fixture.createTopic(TOPIC, 1, Map.of("segment.bytes", "1")).getTopicId())
           .getRangeId(0);
 
+  private final List<String> values = new ArrayList<>();
+
   @Test
   void rebuildsAbortsAndOpenTransactionsByScan() {
     // No register has issued these producer ids, so only this test ends their transactions.
@@ -71,7 +73,39 @@ final class TransactionRebuildTest {
     fixture.runSeconds(15);
     assertThat(fixture.recoverShard().getReport().getAddedSegmentCount()).isPositive();
 
-    var values = new ArrayList<String>();
+    try (var _ = startConsumer()) {
+      assertThat(values).containsExactly("committed");
+
+      applyOutcome(5, TransactionOutcome.TRANSACTION_COMMITTED);
+      fixture.runSeconds(5);
+      assertThat(values).containsExactly("committed", "open", "after the open one");
+    }
+  }
+
+  @Test
+  void skipsMarkerAtEndOfCompactedSegmentWhoseSealsAreLost() {
+    List<SimulatedBroker> majority = fixture.listMajority();
+    fixture.alterTopic(TOPIC, 0, Map.of("cleanup.policy", "compact", "segment.ms", "1000"));
+    fixture.isolateMinority();
+    appendValue(1, 0, "committed");
+    applyOutcome(1, TransactionOutcome.TRANSACTION_COMMITTED);
+    fixture.runSeconds(40);
+    assertThat(fixture.describeTopic(TOPIC).ranges().getFirst().segments())
+        .allMatch(segment -> segment.getEpoch() < 0);
+
+    fixture.destroyRaftFiles(majority);
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(15);
+    assertThat(fixture.recoverShard().getReport().getAddedSegmentCount()).isPositive();
+    appendPlainValue("plain");
+
+    try (var _ = startConsumer()) {
+      assertThat(values).containsExactly("committed", "plain");
+    }
+  }
+
+  /** Adds the records and failures of 30 s, and all later ones, to {@code values}. */
+  private ConsumerCore startConsumer() {
     var handler =
         new RecordHandler() {
           @Override
@@ -84,23 +118,25 @@ final class TransactionRebuildTest {
             values.add(failure.toString());
           }
         };
-    try (var consumer = new ConsumerCore(fixture.client, ConsumerConfig.DEFAULT, handler)) {
-      consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
-      fixture.runSeconds(30);
-      assertThat(values).containsExactly("committed");
+    var consumer = new ConsumerCore(fixture.client, ConsumerConfig.DEFAULT, handler);
+    consumer.assign(new TopicRange(TOPIC, 0), StartPosition.EARLIEST);
+    fixture.runSeconds(30);
+    return consumer;
+  }
 
-      applyOutcome(5, TransactionOutcome.TRANSACTION_COMMITTED);
-      fixture.runSeconds(5);
-      assertThat(values).containsExactly("committed", "open", "after the open one");
-    }
+  private void appendPlainValue(String value) {
+    appendValue(BatchView.NO_PRODUCER_ID, -1, value);
   }
 
   private void appendValue(long producerId, int sequence, String value) {
     var builder = new BatchBuilder(0);
-    builder.appendRecord(1, null, value.getBytes(StandardCharsets.UTF_8), List.of());
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+ builder.appendRecord(1, bytes, bytes, List.of());
     var batch = new BatchView();
     batch.wrapBuffer(builder.buildBatch(producerId, (short) 0, sequence), 0);
+if (producerId != BatchView.NO_PRODUCER_ID) {
     batch.addAttributes(BatchView.TRANSACTIONAL_FLAG);
+}
     AppendOptions options =
         AppendOptions.ofWriter(0, false).withTransactionMode(TransactionMode.VERSION_2);
     callLeader((broker, loop, done) ->
