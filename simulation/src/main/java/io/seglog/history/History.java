@@ -22,6 +22,11 @@ public final class History {
   private final Map<String, TopicHistory> topicsByName = new ConcurrentHashMap<>();
   private final List<Violation> violations = new CopyOnWriteArrayList<>();
   private final AtomicInteger streamCount = new AtomicInteger();
+  private final TransactionHistory transactions = new TransactionHistory(this);
+
+  public TransactionHistory getTransactions() {
+    return transactions;
+  }
 
   /** Returns the history of all topics that ever have {@code topicName}. */
   public TopicHistory getTopic(String topicName) {
@@ -36,6 +41,7 @@ public final class History {
   /** Runs the checks that need the whole history, and returns {@link #getViolations}. */
   public List<Violation> checkHistory() {
     new TreeMap<>(topicsByName).values().forEach(TopicHistory::checkHistory);
+    transactions.checkHistory();
     return getViolations();
   }
 

@@ -28,6 +28,14 @@ public record Violation(Kind kind, String message) {
     APPEND_AFTER_DELETE,
     /** G3: the creates, deletes and lookups of one name have no valid sequential order. */
     NOT_LINEARIZABLE,
+    /** A reader of committed data got a record or offset of an open or aborted transaction. */
+    ABORTED_READ,
+    /** A reader missed a record or offset of a transaction whose commit was acknowledged. */
+    LOST_COMMIT,
+    /** A reader missed a record or offset of a transaction of which another one was read. */
+    TORN_TRANSACTION,
+    /** A last stable offset does not reach the end of its range. */
+    HANGING_TRANSACTION,
     /** G4, G5, G6: an operation failed or stalled although no fault excuses that. */
     UNAVAILABLE,
     /** A process stopped, or an operation failed in a way that valid input must never cause. */

@@ -151,6 +151,11 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
     this.clientId = clientId;
   }
 
+  /** Returns a response that has arrived. */
+  public ApiMessage takeResponse() {
+    return responses.remove();
+  }
+
   public boolean hasResponse() {
     return !responses.isEmpty();
   }

@@ -66,7 +66,8 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
   }
 
   private void updateTransactions(UnaryOperator<SealedTransactions> change) {
-    SealedTransactions changed = change.apply(SealedTransactions.fromRecord(record.getTransactions()));
+    SealedTransactions changed =
+        change.apply(SealedTransactions.fromRecord(record.getTransactions()));
     if (changed.isPresent()) {
       record.setTransactions(changed.toRecord());
     }

@@ -9,7 +9,6 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
-import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
@@ -146,7 +145,8 @@ final class SealProposal {
         .setTransactions(
             end.seal().getUnclean()
                 ? table.createUncleanSnapshot(endOffset, context.getSeconds())
-                : AbortedIntervals.summarizeAborts(table.createSnapshot(endOffset, context.getSeconds()), baseOffset))
+                : AbortedIntervals.summarizeAborts(
+                    table.createSnapshot(endOffset, context.getSeconds()), baseOffset))
         .build();
   }
 

@@ -240,9 +240,9 @@ public final class TransactionTable {
   }
 
   /**
-   * As {@link #createSnapshot}, for an unclean seal. A version 1 batch does not name its transaction,
-   * so one that follows a gap and has no marker would get the outcome of an earlier transaction.
-   * The result lists such batches as aborted.
+   * As {@link #createSnapshot}, for an unclean seal. A version 1 batch does not name its
+   * transaction, so one that follows a gap and has no marker would get the outcome of an earlier
+   * transaction. The result lists such batches as aborted.
    */
   public RangeTransactions createUncleanSnapshot(long limitOffset, int nowSeconds) {
     RangeTransactions.Builder snapshot = createSnapshot(limitOffset, nowSeconds).toBuilder();

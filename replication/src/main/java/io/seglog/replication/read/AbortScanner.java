@@ -110,7 +110,8 @@ public final class AbortScanner {
     if (waiters.size() == 1) {
       limiter.<Result<List<AbortedInterval>>>submitTask(
           done ->
-              new Scan(segmentId, segment, interval.getMarkerOffset(), done).readChunk(interval.getFirstOffset()),
+              new Scan(segmentId, segment, interval.getMarkerOffset(), done)
+                  .readChunk(interval.getFirstOffset()),
           result -> {
             if (result.isSuccess()) {
               abortsBySegment.putValue(segmentId, result.getValue());

@@ -14,12 +14,16 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
- * Removes each rule of a range's transactions, and requires the rule's test to fail. A mutant takes
- * seconds to warm up, so without {@code -Dsimulation.mutations=true} this only applies the patches.
+ * Removes each rule of a range's transactions and of version 1, and requires the rule's test to
+ * fail. A mutant takes seconds to warm up, so without {@code -Dsimulation.mutations=true} this only
+ * applies the patches.
  */
 final class ParticipantMutationTest {
   private static final Path REPOSITORY_ROOT = Path.of(System.getProperty("seglog.home"));
   private static final String RULES = RangeTransactionTest.class.getName() + "#";
+  private static final String VERSION_1 = LateVersion1RequestTest.class.getName() + "#";
+  private static final String HISTORY =
+      RandomTransactionTest.class.getName() + "#findsNoWrongAnswer";
 
   static Stream<Arguments> listMutations() {
     return Stream.of(
@@ -82,7 +86,38 @@ final class ParticipantMutationTest {
             RULES + "findsUnlistedAbortsForReadersAndCompaction",
             "compaction/SegmentScan",
             "!aborts.isAborted(batch) &&",
-            ""));
+            ""),
+        createMutation(
+            RULES + "abortsTimedOutTransactionOfIdleRangeThatRereadsItsState",
+            "leader/OpenTransaction",
+            "restored.inheritAge(transaction);",
+            ""),
+        createMutation(
+            TransactionDamageTest.class.getName() + "#readFromOtherReplicaEndsAtOwnCommitOffset",
+            "read/RangeReadService",
+            "AbortFilter.NONE.filterBatches(batches, commitOffset)",
+            "batches"),
+        createMutation(
+            HISTORY,
+            "read/AbortFilter",
+            "batches.slice(batches.readerIndex(), keptBytes)",
+            "batches"),
+        createMutation(HISTORY, "compaction/SegmentScan", "!aborts.isAborted(batch) &&", ""),
+        createMutation(
+            HISTORY, "read/AbortFilter", "&& batch.getBaseOffset() < abort.getValue()", ""),
+        createCoordinatorMutation(HISTORY, "if (connectionNumber != number)", "if (false)"),
+        createCoordinatorMutation(
+            VERSION_1 + "lateCommitLeavesNextTransactionOpen",
+            "if (connectionNumber != number)",
+            "if (false)"),
+        createCoordinatorMutation(
+            VERSION_1 + "lateCommitLeavesNextTransactionOpen", ".setBegunNumber(number)", ""),
+        createCoordinatorMutation(
+            VERSION_1 + "lateAdditionBeginsNoTransaction", "|| connectionNumber != number", ""),
+        createCoordinatorMutation(
+            VERSION_1 + "refusesRestOfTransactionAfterItsTimeout",
+            "withRecord(fenceOwner(true))",
+            "withRecord(abortCurrent(record.toBuilder()))"));
   }
 
   @ParameterizedTest(name = "[{index}] {0}")
@@ -100,6 +135,12 @@ final class ParticipantMutationTest {
             .hasMessageMatching("(?is).*expect.*");
       }
     }
+  }
+
+  private static Arguments createCoordinatorMutation(
+      String testName, String original, String replacement) {
+    return Arguments.of(
+        testName, new SourcePatch("transactions", "IdState", original, replacement));
   }
 
   private static Arguments createMutation(

@@ -182,17 +182,20 @@ final class TransactionCluster {
         .getFirst();
   }
 
+  static OffsetFetchRequestData createOffsetFetch(String topic, boolean requiresStable) {
+    return new OffsetFetchRequestData()
+        .setGroupId(GROUP)
+        .setRequireStable(requiresStable)
+        .setTopics(
+            List.of(
+                new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                    .setName(topic)
+                    .setPartitionIndexes(List.of(0))));
+  }
+
   /** Returns the group's offset, or nothing if it is unstable. */
   Optional<Long> fetchOffset(String topic, boolean requiresStable) {
-    var request =
-        new OffsetFetchRequestData()
-            .setGroupId(GROUP)
-            .setRequireStable(requiresStable)
-            .setTopics(
-                List.of(
-                    new OffsetFetchRequestData.OffsetFetchRequestTopic()
-                        .setName(topic)
-                        .setPartitionIndexes(List.of(0))));
+    OffsetFetchRequestData request = createOffsetFetch(topic, requiresStable);
     var partition =
         retryUntilPresent(() ->
                 Optional.of((OffsetFetchResponseData) callOnce(drawBroker(), request, 7))

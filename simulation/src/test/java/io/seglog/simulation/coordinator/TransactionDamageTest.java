@@ -1,16 +1,14 @@
 package io.seglog.simulation.coordinator;
-import java.util.regex.Pattern;
 
-import java.nio.charset.StandardCharsets;
-
-import io.seglog.protocol.message.SegmentInfo;
-import org.apache.kafka.common.message.FetchRequestData;
+import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.seglog.client.common.TopicRange;
+import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
+import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.BatchView;
@@ -19,21 +17,25 @@ import io.seglog.protocol.Isolation;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.ControlRecord;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.SimulatedDisk;
-import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -41,14 +43,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-import static org.apache.kafka.common.protocol.Errors.NONE;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.seglog.simulation.coordinator.WireProducer.Protocol;
-import io.seglog.client.producer.ProducerRecord;
-import io.seglog.client.producer.ProducerConfig;
-
-/** No reader gets an aborted record after retention, from another replica, or after a lost marker. */
+/**
+ * No reader gets an aborted record after retention, from another replica, or after a lost marker.
+ */
 final class TransactionDamageTest {
   private static final String TOPIC = "events";
   private static final byte[] FIRST_VALUE = "first value".getBytes(StandardCharsets.UTF_8);
@@ -124,8 +121,8 @@ final class TransactionDamageTest {
     probe.sealSegment(/* moves= */ false);
     cluster.shards.runSeconds(30);
     assertThat(producer.sendValue(TOPIC, "aborted")).isEqualTo(NONE);
-    probe.<TopicInfo>callAdmin(
-        (admin, done) -> admin.alterTopic(TOPIC, 0, Map.of("retention.ms", "25000"), Set.of(), done));
+    probe.<TopicInfo>callAdmin((admin, done) ->
+        admin.alterTopic(TOPIC, 0, Map.of("retention.ms", "25000"), Set.of(), done));
     cluster.shards.runSeconds(5);
     assertThat(probe.findOffset(ClientMethods.EARLIEST_TIMESTAMP, Isolation.READ_COMMITTED))
         .isEqualTo(2);
@@ -141,7 +138,9 @@ final class TransactionDamageTest {
 
   @Test
   void readFromOtherReplicaEndsAtOwnCommitOffset() throws IOException {
-    var plainProducer = new ProducerCore(cluster.shards.cluster.addClient(Duration.ofSeconds(10)), ProducerConfig.DEFAULT);
+    var plainProducer =
+        new ProducerCore(
+            cluster.shards.cluster.addClient(Duration.ofSeconds(10)), ProducerConfig.DEFAULT);
     // The records exceed the cache, so a read of the first one needs a disk.
     for (int count = 0; count < 8; count++) {
       plainProducer.send(

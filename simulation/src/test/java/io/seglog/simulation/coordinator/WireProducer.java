@@ -7,7 +7,6 @@ import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,28 +14,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
-import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
-import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
-import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
-import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData;
-import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
-import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 
 /** A transactional producer that sends single Kafka requests, and repeats them as clients do. */
-final class WireProducer {
+final class WireProducer extends ProducerRequests {
   enum Protocol {
     VERSION_1,
     VERSION_2,
@@ -51,10 +37,7 @@ final class WireProducer {
     }
   }
 
-  final String id;
   final List<DelayedRequest> delayedRequests = new ArrayList<>();
-  long producerId = -1;
-  short epoch = -1;
 
   /** Returns whether the next request times out, and is repeated on a new connection. */
   BooleanSupplier delaysRequest = () -> false;
@@ -63,15 +46,12 @@ final class WireProducer {
   Supplier<SimulatedBroker> coordinatorSelector;
 
   private final TransactionCluster cluster;
-  private final Protocol protocol;
   private final Map<String, SimulatedKafkaClient> connectionsByTarget = new HashMap<>();
   private final Map<String, SimulatedBroker> brokersByTarget = new HashMap<>();
-  private final Map<String, Integer> sequencesByTopic = new HashMap<>();
 
   WireProducer(TransactionCluster cluster, String id, Protocol protocol) {
+    super(id, protocol);
     this.cluster = cluster;
-    this.id = id;
-    this.protocol = protocol;
     coordinatorSelector = () -> cluster.findCoordinator(CoordinatorType.TRANSACTION, id);
   }
 
@@ -83,13 +63,8 @@ final class WireProducer {
 
   /** After a first success, this sends the expected epoch (KIP-360). */
   Errors initialize(int timeoutMillis) {
-    var request =
-        new InitProducerIdRequestData()
-            .setTransactionalId(id)
-            .setTransactionTimeoutMs(timeoutMillis)
-            .setProducerId(producerId)
-            .setProducerEpoch(epoch);
-    var response = (InitProducerIdResponseData) callCoordinator(request, 4);
+    var response =
+        (InitProducerIdResponseData) callCoordinator(createInitRequest(timeoutMillis), 4);
     if (response.errorCode() == 0) {
       setIdentity(response.producerId(), response.producerEpoch());
     }
@@ -109,56 +84,21 @@ final class WireProducer {
   }
 
   Errors addPartition(String topic) {
-    var request =
-        new AddPartitionsToTxnRequestData()
-            .setV3AndBelowTransactionalId(id)
-            .setV3AndBelowProducerId(producerId)
-            .setV3AndBelowProducerEpoch(epoch);
-    request
-        .v3AndBelowTopics()
-        .add(
-            new AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic()
-                .setName(topic)
-                .setPartitions(List.of(0)));
-    return readError(callCoordinator(request, 3));
+    return readError(callCoordinator(createAddPartitionRequest(topic), 3));
   }
 
   Errors produceValue(String topic, String value) {
-    int sequence = sequencesByTopic.getOrDefault(topic, 0);
-    MemoryRecords records =
-        MemoryRecords.withTransactionalRecords(
-            Compression.NONE,
-            producerId,
-            epoch,
-            sequence,
-            new SimpleRecord(
-                1,
-                value.split("=", 2)[0].getBytes(StandardCharsets.UTF_8),
-                value.getBytes(StandardCharsets.UTF_8)));
-    var request =
-        new ProduceRequestData().setTransactionalId(id).setAcks((short) -1).setTimeoutMs(30_000);
-    request
-        .topicData()
-        .add(
-            new ProduceRequestData.TopicProduceData()
-                .setName(topic)
-                .setPartitionData(
-                    List.of(new ProduceRequestData.PartitionProduceData().setRecords(records))));
-    int version =
-        switch (protocol) {
-          case VERSION_1 -> 11;
-          case VERSION_2 -> 12;
-          case KAFKAJS -> 7;
-        };
     Errors error =
         readError(
             callTarget(
                 topic,
                 () ->
                     protocol == Protocol.KAFKAJS ? cluster.drawBroker() : cluster.findLeader(topic),
-                request,
-                version));
-    sequencesByTopic.put(topic, error == Errors.NONE ? sequence + 1 : sequence);
+                createProduceRequest(topic, value),
+                getProduceVersion()));
+    if (error == Errors.NONE) {
+      advanceSequence(topic);
+    }
     return error;
   }
 
@@ -168,31 +108,10 @@ final class WireProducer {
   }
 
   Errors addGroup() {
-    return readError(
-        callCoordinator(
-            new AddOffsetsToTxnRequestData()
-                .setTransactionalId(id)
-                .setProducerId(producerId)
-                .setProducerEpoch(epoch)
-                .setGroupId(TransactionCluster.GROUP),
-            3));
+    return readError(callCoordinator(createAddGroupRequest(), 3));
   }
 
   Errors commitOffset(String topic, long offset) {
-    var request =
-        new TxnOffsetCommitRequestData()
-            .setTransactionalId(id)
-            .setProducerId(producerId)
-            .setProducerEpoch(epoch)
-            .setGroupId(TransactionCluster.GROUP)
-            .setTopics(
-                List.of(
-                    new TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic()
-                        .setName(topic)
-                        .setPartitions(
-                            List.of(
-                                new TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition()
-                                    .setCommittedOffset(offset)))));
     return readError(
         callTarget(
             "group coordinator",
@@ -200,19 +119,12 @@ final class WireProducer {
                 protocol == Protocol.KAFKAJS
                     ? cluster.drawBroker()
                     : cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP),
-            request,
-            protocol == Protocol.VERSION_2 ? 5 : 3));
+            createOffsetRequest(topic, offset),
+            getEndVersion()));
   }
 
   Errors endTransaction(boolean commits) {
-    var request =
-        new EndTxnRequestData()
-            .setTransactionalId(id)
-            .setProducerId(producerId)
-            .setProducerEpoch(epoch)
-            .setCommitted(commits);
-    var response =
-        (EndTxnResponseData) callCoordinator(request, protocol == Protocol.VERSION_2 ? 5 : 3);
+    var response = (EndTxnResponseData) callCoordinator(createEndRequest(commits), getEndVersion());
     if (response.errorCode() == 0 && protocol == Protocol.VERSION_2) {
       setIdentity(response.producerId(), response.producerEpoch());
     }
@@ -229,12 +141,6 @@ final class WireProducer {
   void closeConnections() {
     connectionsByTarget.values().forEach(SimulatedKafkaClient::close);
     connectionsByTarget.clear();
-  }
-
-  void setIdentity(long newProducerId, short newEpoch) {
-    producerId = newProducerId;
-    epoch = newEpoch;
-    sequencesByTopic.clear();
   }
 
   private ApiMessage callCoordinator(ApiMessage request, int version) {
@@ -258,7 +164,7 @@ final class WireProducer {
       }
       connection.sendRequest(request, version);
       Optional<ApiMessage> response = connection.awaitResponse();
-      Errors error = response.map(WireProducer::readError).orElse(Errors.NETWORK_EXCEPTION);
+      Errors error = response.map(ProducerRequests::readError).orElse(Errors.NETWORK_EXCEPTION);
       if (!(error.exception() instanceof RetriableException)
           || (protocol == Protocol.KAFKAJS && response.isPresent())) {
         return response;
@@ -271,28 +177,5 @@ final class WireProducer {
       }
       return Optional.empty();
     });
-  }
-
-  private static Errors readError(ApiMessage response) {
-    return Errors.forCode(
-        switch (response) {
-          case InitProducerIdResponseData data -> data.errorCode();
-          case EndTxnResponseData data -> data.errorCode();
-          case AddOffsetsToTxnResponseData data -> data.errorCode();
-          case AddPartitionsToTxnResponseData data ->
-              data.resultsByTopicV3AndBelow()
-                  .iterator()
-                  .next()
-                  .resultsByPartition()
-                  .iterator()
-                  .next()
-                  .partitionErrorCode();
-          case TxnOffsetCommitResponseData data ->
-              data.topics().getFirst().partitions().getFirst().errorCode();
-          case ProduceResponseData data ->
-              data.responses().iterator().next().partitionResponses().getFirst().errorCode();
-          default ->
-              throw new IllegalArgumentException("response=" + response + " is not a producer's");
-        });
   }
 }

@@ -131,12 +131,12 @@ final class TransactionRebuildTest {
   private void appendValue(long producerId, int sequence, String value) {
     var builder = new BatchBuilder(0);
     byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
- builder.appendRecord(1, bytes, bytes, List.of());
+    builder.appendRecord(1, bytes, bytes, List.of());
     var batch = new BatchView();
     batch.wrapBuffer(builder.buildBatch(producerId, (short) 0, sequence), 0);
-if (producerId != BatchView.NO_PRODUCER_ID) {
-    batch.addAttributes(BatchView.TRANSACTIONAL_FLAG);
-}
+    if (producerId != BatchView.NO_PRODUCER_ID) {
+      batch.addAttributes(BatchView.TRANSACTIONAL_FLAG);
+    }
     AppendOptions options =
         AppendOptions.ofWriter(0, false).withTransactionMode(TransactionMode.VERSION_2);
     callLeader((broker, loop, done) ->

@@ -87,6 +87,8 @@ public final class FaultSuite {
             switch (protocol) {
               case NATIVE -> new NativeClients(recording, config, options, topicPrefix);
               case KAFKA -> new KafkaClients(recording, kafkaBootstrap, options, topicPrefix);
+              case TRANSACTIONS ->
+                  new TransactionClients(recording, config, kafkaBootstrap, options, topicPrefix);
             });
       }
       clients.forEach(RecordingClients::startOperations);

@@ -110,7 +110,7 @@ public final class FaultSuiteCommand implements Callable<Integer> {
     Arguments.checkInterval(
         "--brokers", brokerCount, MIN_BROKER_COUNT, FaultCluster.MAX_BROKER_COUNT);
     boolean kafkaBootstrapExpected =
-        bootstrap != null && protocols.contains(SuiteOptions.Protocol.KAFKA);
+        bootstrap != null && !protocols.equals(Set.of(SuiteOptions.Protocol.NATIVE));
     if (kafkaBootstrap.isEmpty() == kafkaBootstrapExpected) {
       throw new IllegalArgumentException(
           kafkaBootstrapExpected

@@ -94,14 +94,18 @@ final class KafkaClients implements RecordingClients {
     KafkaDriver.awaitResult(driver.getAdmin().createTopics(topics).all());
     addProducer(/* shortTimeout= */ false);
     addProducer(/* shortTimeout= */ true);
-    startThread(() -> repeatAction(Duration.ofMillis(2), this::sendRecord));
-    startThread(() -> repeatAction(Duration.ofMillis(100), this::queryLatestOffset));
-    startThread(() -> repeatAction(Duration.ofMillis(100), topicChurn::toggleTopic));
-    startThread(() -> {
-      try (var reader = new PartitionReader()) {
-        repeatAction(Duration.ofMillis(10), reader::readOrRewind);
-      }
-    });
+    recording.startThread(threads, () -> repeatAction(Duration.ofMillis(2), this::sendRecord));
+    recording.startThread(
+        threads, () -> repeatAction(Duration.ofMillis(100), this::queryLatestOffset));
+    recording.startThread(
+        threads, () -> repeatAction(Duration.ofMillis(100), topicChurn::toggleTopic));
+    recording.startThread(
+        threads,
+        () -> {
+          try (var reader = new PartitionReader()) {
+            repeatAction(Duration.ofMillis(10), reader::readOrRewind);
+          }
+        });
   }
 
   @Override
@@ -221,16 +225,6 @@ final class KafkaClients implements RecordingClients {
       action.run();
       LockSupport.parkNanos(interval.toNanos());
     }
-  }
-
-  private void startThread(Runnable task) {
-    threads.execute(() -> {
-      try {
-        task.run();
-      } catch (RuntimeException e) {
-        recording.recordException(e);
-      }
-    });
   }
 
   /** Reads all partitions from offset 0. An offset out of range or a truncation throws. */

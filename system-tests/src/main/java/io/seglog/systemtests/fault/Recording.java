@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -42,6 +43,17 @@ final class Recording {
 
   void countEvent(String name) {
     eventCounts.merge(name.toLowerCase(Locale.ROOT), 1L, Long::sum);
+  }
+
+  /** Runs {@code task} on one of {@code threads}, and records its exception. */
+  void startThread(Executor threads, Runnable task) {
+    threads.execute(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException e) {
+        recordException(e);
+      }
+    });
   }
 
   void recordException(Throwable cause) {

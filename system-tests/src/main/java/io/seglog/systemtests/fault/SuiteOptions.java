@@ -12,9 +12,10 @@ import java.util.Set;
  */
 public record SuiteOptions(
     long seed, Duration duration, Set<Protocol> protocols, int workloadCount) {
-  /** A client protocol. */
+  /** A kind of client. */
   public enum Protocol {
     NATIVE,
-    KAFKA
+    KAFKA,
+    TRANSACTIONS
   }
 }

@@ -10,7 +10,7 @@ import java.util.EnumSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A short pass of {@code bin/fault-suite}: one fault of each family, with both kinds of client. */
+/** A short pass of {@code bin/fault-suite}: one fault of each family, with every kind of client. */
 class FaultSuiteTest {
   private static final int BROKER_COUNT = 6;
 
@@ -35,6 +35,11 @@ class FaultSuiteTest {
 
     assertThat(violations).isEmpty();
     assertThat(suite.getEventCounts())
-        .containsKeys("native_append_answers", "kafka_append_answers", "kafka_reads");
+        .containsKeys(
+            "native_append_answers",
+            "kafka_append_answers",
+            "kafka_reads",
+            "transaction_commits",
+            "transaction_reads");
   }
 }
