@@ -19,8 +19,15 @@ public final class PacingPolicy {
   /** A busier loop batches by itself, and a longer delay would only add to its queueing time. */
   private static final double MAX_APPEND_SCALE = 0.5;
 
-  /** An append waits for up to three rounds, which must stay far below every timeout. */
-  private static final long MAX_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+  /** An append waits for up to three rounds, so a host with spare CPU time keeps them short. */
+  private static final long MAX_UNCONTENDED_ROUND_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
+
+  /** The limit on a crowded host, where each further wakeup also waits for a CPU. */
+  private static final long MAX_CONTENDED_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+  // The limit rises from the first to the second between these values of LoopLoad.getContention.
+  private static final double MIN_CONTENTION = 0.35;
+  private static final double FULL_CONTENTION = 0.75;
 
   /** A shorter delay saves less than its timer costs. */
   public static final long MIN_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
@@ -120,14 +127,23 @@ public final class PacingPolicy {
 
   /** Returns the time until the loop should poll its sockets again. */
   public long getPollDelayNanos() {
-    if (roundBytes == 0) {
+    // A client's loop has no rounds, and must not open the file from which its load is read.
+    double scale = roundBytes == 0 ? 0 : getAppendScale();
+    if (scale == 0) {
       return 0;
     }
     double nominalNanos = FRAME_INTERVALS_PER_ROUND * (double) frameIntervalNanos;
     double roundNanos =
-        Math.min(getAppendScale() * nominalNanos, (double) MAX_ROUND_NANOS)
+        Math.min(scale * nominalNanos, computeMaxRoundNanos())
             * (1 - (double) roundBytes / FULL_ROUND_BYTES);
     long delayNanos = roundStartNanos + (long) roundNanos - nanoTime.getAsLong();
     return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
+  }
+
+  private double computeMaxRoundNanos() {
+    double weight =
+        (loadSource.get().getContention() - MIN_CONTENTION) / (FULL_CONTENTION - MIN_CONTENTION);
+    return MAX_UNCONTENDED_ROUND_NANOS
+        + Math.clamp(weight, 0, 1) * (MAX_CONTENDED_ROUND_NANOS - MAX_UNCONTENDED_ROUND_NANOS);
   }
 }

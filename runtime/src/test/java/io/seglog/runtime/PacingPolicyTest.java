@@ -40,6 +40,15 @@ class PacingPolicyTest {
   }
 
   @Test
+  void keepsRoundShortUnlessLoopWaitsForCpu() {
+    policy.setFrameIntervalNanos(2000 * MICROSECOND_NANOS);
+    load = new LoopLoad(0.6, 0.2);
+    assertThat(measureRoundMicros(100)).isBetween(1490L, 1500L);
+    load = new LoopLoad(0.45, 0.55);
+    assertThat(measureRoundMicros(100)).isBetween(4740L, 4750L);
+  }
+
+  @Test
   void hasNoRoundOnAlmostIdleLoop() {
     load = new LoopLoad(0.03, 0);
     assertThat(measureRoundMicros(100)).isZero();

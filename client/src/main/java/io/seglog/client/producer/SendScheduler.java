@@ -11,8 +11,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Sends all ready ranges in one round, so that each endpoint gets one frame. The first ready range
  * starts the linger timer, which all ranges share. While frames await their replies, a round
- * follows the last one after half of a round trip if that had one frame, and after up to a whole
- * one if it had many. The round trip includes the brokers' pacing, so the producer follows their
+ * follows the last one after a quarter of a round trip if that had one frame, and after up to half
+ * of one if it had many. The round trip includes the brokers' pacing, so the producer follows their
  * load.
  */
 final class SendScheduler {
@@ -99,7 +99,7 @@ final class SendScheduler {
       readyRanges.remove().sendBatches();
     }
     if (roundFrameCount > 0) {
-      long intervalNanos = averageRoundTripNanos * roundFrameCount / (roundFrameCount + 1);
+      long intervalNanos = averageRoundTripNanos * roundFrameCount / (2L * (roundFrameCount + 1));
       nextRoundNanos = clock.getNanoTime() + Math.min(intervalNanos, MAX_INTERVAL_NANOS);
     }
   }
