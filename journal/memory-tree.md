@@ -74,3 +74,9 @@ One run each, with 128 MiB of heap on a busy host.
 `HeapAccountingTest` failed once on 5ab669c4, with an error of 1,477 KB against a limit of 864. Six instrumented runs took eight samples each, 400 ms apart. One of the 48 was 2,089 KB above
 the next, which is one heap region of 2 MiB. The other 47 had errors of -185 to -412 KB. What occupies that region was not traced. Each measurement is now the least of three samples,
 and the limits are unchanged. Nobody else has checked that change.
+
+## What `HeapAccountingTest` measured besides the brokers
+
+After the store's flat frames, it failed once with 914 KB against its limit of 864 KB, and then passed with 845 KB. Class histograms and heap dumps divided the 845 KB: 377 KB were filler objects of the
+collector, and about 300 KB the static map in which Kafka's producer keeps a compression ratio per topic. The new frame arrays took 80 KB, which do not grow with the topics.
+The test now fills that map before its first sample. Its limits are unchanged.

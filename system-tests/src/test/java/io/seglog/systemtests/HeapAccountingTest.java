@@ -24,6 +24,7 @@ import org.apache.kafka.clients.admin.AdminClient;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.record.internal.CompressionRatioEstimator;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,7 @@ class HeapAccountingTest {
             settings -> settings.withValue(GroupSettings.INITIAL_REBALANCE_DELAY, "0s"))) {
       // Idle groups stay loaded for a minute, so those of the warm-up read only one topic.
       churnTopics(cluster, WARM_UP_BATCH_COUNT, 1);
+      fillClientCache();
       clearCaches(cluster);
       long initialBytes = measureUncountedBytes(cluster);
       cluster
@@ -74,6 +76,18 @@ class HeapAccountingTest {
       assertThat(measureUncountedBytes(cluster) - initialBytes)
           .isBetween(-maxErrorBytes, maxErrorBytes);
     }
+  }
+
+  /** Kafka's producer keeps 100 bytes per topic in a static map, which is not a broker's heap. */
+  private void fillClientCache() {
+    for (int index = nextBatchIndex; index < nextBatchIndex + MEASURED_BATCH_COUNT; index++) {
+      listTopics("batch" + index)
+          .forEach(topic -> CompressionRatioEstimator.resetEstimation(topic));
+    }
+  }
+
+  private static List<String> listTopics(String group) {
+    return IntStream.range(0, BATCH_SIZE).mapToObj(i -> group + "." + i).toList();
   }
 
   private static void clearCaches(EmbeddedCluster cluster) throws InterruptedException {
@@ -112,7 +126,7 @@ class HeapAccountingTest {
       throws Exception {
     for (int count = 0; count < batchCount; count++) {
       String group = "batch" + nextBatchIndex++;
-      List<String> topics = IntStream.range(0, BATCH_SIZE).mapToObj(i -> group + "." + i).toList();
+      List<String> topics = listTopics(group);
       List<String> readTopics = topics.subList(0, readTopicCount);
       try (SeglogClient client = cluster.createClient()) {
         if (count % 2 == 0) {
