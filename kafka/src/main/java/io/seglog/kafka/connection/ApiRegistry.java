@@ -61,7 +61,17 @@ public final class ApiRegistry {
     requireNonNull(apisByKey.get(call.getHeader().apiKey())).dispatchCall(call);
   }
 
-  ApiVersionsResponseData listVersions(Errors error) {
+  /**
+   * Lists only ApiVersions itself (KIP-511). Given all APIs, franz-go would not repeat its request,
+   * so the connection would lack the client's software name, and the client the features.
+   */
+  ApiVersionsResponseData createVersionRefusal() {
+    ApiVersionsResponseData response = listVersions(Errors.UNSUPPORTED_VERSION);
+    response.apiKeys().removeIf(api -> api.apiKey() != ApiKeys.API_VERSIONS.id);
+    return response;
+  }
+
+  private ApiVersionsResponseData listVersions(Errors error) {
     var response = new ApiVersionsResponseData().setErrorCode(error.code());
     response.setFinalizedFeaturesEpoch(1);
     for (Feature feature : FEATURES) {

@@ -36,7 +36,6 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
@@ -396,7 +395,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       }
     } else if (keyId == ApiKeys.API_VERSIONS.id) {
       // A newer client reads this refusal as version 0, and retries with a listed version.
-      ApiMessage refusal = registry.listVersions(Errors.UNSUPPORTED_VERSION);
+      ApiMessage refusal = registry.createVersionRefusal();
       completeCall(
           responses.reserveSlot(0, openReservation()),
           encodeResponse(buffer.getInt(Integer.BYTES), refusal, (short) 0));

@@ -63,11 +63,12 @@ class KafkaProtocolTest {
       assertThat(frame.getInt()).isEqualTo(7);
       var refusal = new ApiVersionsResponseData(new ByteBufferAccessor(frame), (short) 0);
       assertThat(refusal.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
-      assertThat(refusal.apiKeys().find(ApiKeys.PRODUCE.id).minVersion()).isZero();
-      assertThat(
-              ((ApiVersionsResponseData) connection.callApi(new ApiVersionsRequestData(), 2))
-                  .errorCode())
-          .isZero();
+      assertThat(refusal.apiKeys())
+          .extracting(ApiVersionsResponseData.ApiVersion::apiKey)
+          .containsExactly(ApiKeys.API_VERSIONS.id);
+      var versions = (ApiVersionsResponseData) connection.callApi(new ApiVersionsRequestData(), 2);
+      assertThat(versions.errorCode()).isZero();
+      assertThat(versions.apiKeys().find(ApiKeys.PRODUCE.id).minVersion()).isZero();
     }
   }
 
