@@ -80,9 +80,7 @@ final class PendingOffsetList {
   /** Ignores a transaction that has ended, whose commit would restore older offsets. */
   void addWrite(PendingOffsets write) {
     TransactionKey transaction = write.getTransaction();
-    if (write.getOffsetsCount() > 0
-        && transaction.getNumber()
-            > endedNumbersByProducerId.getOrDefault(transaction.getProducerId(), -1L)) {
+    if (write.getOffsetsCount() > 0 && !hasEnded(transaction)) {
       removeRanges(write.getOffsetsList(), writes.size(), transaction::equals);
       appendWrite(write);
     }
@@ -118,6 +116,17 @@ final class PendingOffsetList {
     endedNumbersByProducerId.forEach((producerId, number) ->
         record.addEndedTransactionsBuilder().setProducerId(producerId).setNumber(number));
     return record.addAllPendingOffsets(writes);
+  }
+
+  /** A producer writes for a higher number only after the lower one is decided. */
+  private boolean hasEnded(TransactionKey transaction) {
+    return transaction.getNumber()
+            <= endedNumbersByProducerId.getOrDefault(transaction.getProducerId(), -1L)
+        || writes.stream()
+            .map(PendingOffsets::getTransaction)
+            .anyMatch(other ->
+                other.getProducerId() == transaction.getProducerId()
+                    && other.getNumber() > transaction.getNumber());
   }
 
   private int findWrite(TransactionKey transaction) {
