@@ -1,8 +1,11 @@
 package io.seglog.transactions;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.ParticipantMethods;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
@@ -25,7 +28,8 @@ import io.seglog.runtime.rpc.RpcNode;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -72,26 +76,27 @@ public final class TransactionLister {
 
   /**
    * Reports this broker's part of the undecided transactions, for a client that asks every broker.
-   * Of the leaders that the coordinator knows, the one with the lowest id lists a transaction.
+   * Of a transaction's leaders, the one with the lowest id lists it.
    */
   public void listBrokerShare(Consumer<Result<List<OpenTransaction>>> callback) {
     listLocalTransactions(
         ListTransactionsRequest.getDefaultInstance(),
         Result.forwardFailure(
             callback,
-            transactions ->
-                this.<OpenTransaction, Optional<OpenTransaction>>collectValues(
-                    transactions.stream()
-                        .filter(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN)
-                        .toList(),
-                    (open, done) ->
-                        coordinator.fetchHints(
-                            open.getTransaction(),
-                            hints ->
-                                done.accept(Optional.of(open).filter(_ -> !hasLowerLeader(hints)))),
-                    share ->
-                        callback.accept(
-                            Result.ofValue(share.stream().flatMap(Optional::stream).toList())))));
+            transactions -> {
+              List<OpenTransaction> undecided =
+                  transactions.stream()
+                      .filter(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN)
+                      .toList();
+              findTransactionsOfLowerLeaders(
+                  undecided,
+                  omittedKeys ->
+                      callback.accept(
+                          Result.ofValue(
+                              undecided.stream()
+                                  .filter(open -> !omittedKeys.contains(open.getTransaction()))
+                                  .toList())));
+            }));
   }
 
   /** Lists the transactions that are open in any range of the cluster. */
@@ -117,12 +122,51 @@ public final class TransactionLister {
         callback);
   }
 
-  private boolean hasLowerLeader(Result<ParticipantHints> hints) {
-    return hints.isSuccess()
-        && hints.getValue().getHintsList().stream()
-            .filter(hint -> hint.getBrokerId() < membership.getLocalMember().getBrokerId())
-            .flatMap(hint -> Stream.ofNullable(membership.findMember(hint.getBrokerId())))
-            .anyMatch(member -> member.liveness() == Liveness.ALIVE);
+  /** A hint outlives its range's leader and its topic, so the hinted leader must confirm it. */
+  private void findTransactionsOfLowerLeaders(
+      List<OpenTransaction> transactions, Consumer<Set<TransactionKey>> callback) {
+    this.<OpenTransaction, Result<ParticipantHints>>collectValues(
+        transactions,
+        (open, done) -> coordinator.fetchHints(open.getTransaction(), done),
+        hints ->
+            this.<ParticipantHints.Hint, List<TransactionKey>>collectValues(
+                hints.stream().flatMap(this::selectLowerLeaders).distinct().toList(),
+                this::listOpenKeys,
+                keys -> callback.accept(keys.stream().flatMap(List::stream).collect(toSet()))));
+  }
+
+  /** Returns one range of each hinted leader whose id is below this broker's. */
+  private Stream<ParticipantHints.Hint> selectLowerLeaders(Result<ParticipantHints> hints) {
+    var hintsByBrokerId = new TreeMap<Integer, ParticipantHints.Hint>();
+    if (hints.isSuccess()) {
+      hints
+          .getValue()
+          .getHintsList()
+          .forEach(hint -> hintsByBrokerId.put(hint.getBrokerId(), hint));
+    }
+    return hintsByBrokerId.headMap(membership.getLocalMember().getBrokerId()).values().stream();
+  }
+
+  /** Reports the open transactions of the hinted range, or none if its broker does not lead it. */
+  private void listOpenKeys(ParticipantHints.Hint hint, Consumer<List<TransactionKey>> callback) {
+    Member leader = membership.findMember(hint.getBrokerId());
+    if (leader == null || leader.liveness() != Liveness.ALIVE) {
+      callback.accept(List.of());
+      return;
+    }
+    rpc.call(
+        Endpoint.ofRange(leader.info(), RangeId.fromKey(hint.getRange())),
+        ParticipantMethods.LIST_PRODUCERS,
+        ListProducersRequest.newBuilder().setRange(hint.getRange()).build(),
+        CoordinatorMethods.TIMEOUT_NANOS,
+        result ->
+            callback.accept(
+                result.isFailure()
+                    ? List.of()
+                    : result.getValue().getProducersList().stream()
+                        .filter(RangeProducer::hasOpenTransaction)
+                        .map(TransactionLister::createKey)
+                        .toList()));
   }
 
   private void listTransactionsOfBroker(
@@ -192,11 +236,15 @@ public final class TransactionLister {
 
   private OpenTransaction createTransaction(RangeProducer producer) {
     return OpenTransaction.newBuilder()
-        .setTransaction(
-            TransactionKey.newBuilder()
-                .setProducerId(producer.getProducerId())
-                .setNumber(producer.getOpenTransaction().getNumber()))
+        .setTransaction(createKey(producer))
         .addRanges(producer.toBuilder().setLeaderId(membership.getLocalMember().getBrokerId()))
+        .build();
+  }
+
+  private static TransactionKey createKey(RangeProducer producer) {
+    return TransactionKey.newBuilder()
+        .setProducerId(producer.getProducerId())
+        .setNumber(producer.getOpenTransaction().getNumber())
         .build();
   }
 

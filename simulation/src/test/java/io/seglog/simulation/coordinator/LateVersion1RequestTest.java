@@ -44,6 +44,20 @@ final class LateVersion1RequestTest {
   }
 
   @Test
+  void lateOffsetsDoNotJoinNextTransaction() {
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+    producer.delaysRequest = producer.delayedRequests::isEmpty;
+    assertThat(producer.commitOffset(probe.topic, 9)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(producer.sendOffset(probe.topic, 2)).isEqualTo(NONE);
+
+    deliverDelayedRequest();
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @Test
   void refusesRestOfTransactionAfterItsTimeout() {
     assertThat(producer.sendValue(probe.topic, "aborted")).isEqualTo(NONE);
     cluster.shards.runSeconds(75);

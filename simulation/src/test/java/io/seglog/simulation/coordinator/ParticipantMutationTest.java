@@ -105,6 +105,9 @@ final class ParticipantMutationTest {
         createMutation(HISTORY, "compaction/SegmentScan", "!aborts.isAborted(batch) &&", ""),
         createMutation(
             HISTORY, "read/AbortFilter", "&& batch.getBaseOffset() < abort.getValue()", ""),
+        Arguments.of(
+            VERSION_1 + "lateOffsetsDoNotJoinNextTransaction",
+            new SourcePatch("transactions", "TransactionCoordinator", "connectionStartNanos - newestNanos < 0", "false")),
         createCoordinatorMutation(HISTORY, "if (connectionNumber != number)", "if (false)"),
         createCoordinatorMutation(
             VERSION_1 + "lateCommitLeavesNextTransactionOpen",
