@@ -41,6 +41,7 @@ import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.SaslAuthenticationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
@@ -128,6 +129,41 @@ class KafkaSecurityTest extends SecuredClusterTest {
       assertThat(ownerAdmin.listTransactions().all().get()).hasSize(1);
 
       owner.commitTransaction();
+    }
+  }
+
+  @Test
+  void confinesTransactionCommandsToPrincipalsOfTheirIds() throws Exception {
+    cluster.getAdmin().createTopic("alice.orders", 1, Map.of()).join();
+    Path owner = files.writePasswordFile("alice", PASSWORD);
+    Path observer = files.writePasswordFile("observer", PASSWORD);
+    Path other = files.writePasswordFile("limited", PASSWORD);
+    Map<String, Object> config = createSaslConfig("alice", PASSWORD);
+    config.put("transactional.id", "alice-2");
+    try (var producer = createProducer(config)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("alice.orders", "open")).get();
+
+      for (String command : List.of("transaction list", "transaction describe alice-2")) {
+        assertThat(runCommand(owner, command, "").requireSuccess()).contains("alice.orders");
+        assertThat(runCommand(observer, command, "").requireSuccess())
+            .doesNotContain("alice.orders");
+      }
+      assertThat(runCommand(other, "transaction list", "").requireSuccess())
+          .doesNotContain("alice");
+      runCommand(other, "transaction describe alice-2", "").requireFailure(1, "NOT_AUTHORIZED");
+      for (Path client : List.of(other, observer)) {
+        runCommand(client, "transaction abort alice-2", "").requireFailure(1, "NOT_AUTHORIZED");
+      }
+      runCommand(owner, "transaction abort --producer-id 1", "")
+          .requireFailure(1, "NOT_AUTHORIZED");
+      producer.commitTransaction();
+
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("alice.orders", "aborted")).get();
+      runCommand(owner, "transaction abort alice-2", "").requireSuccess();
+      assertThatThrownBy(producer::commitTransaction).isInstanceOf(ProducerFencedException.class);
     }
   }
 

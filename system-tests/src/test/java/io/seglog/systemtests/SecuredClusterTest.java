@@ -38,7 +38,10 @@ abstract class SecuredClusterTest {
         "allow limited all topic limited.*",
         "allow limited read group limited-*",
         "quota limited write.rate=64KiB read.rate=64KiB create.rate=5");
-    files.addUser("observer", "allow observer describe group alice-*");
+    files.addUser(
+        "observer",
+        "allow observer describe group alice-*",
+        "allow observer describe transactional-id alice-*");
     files.addUser("revoked", "allow revoked all topic revoked");
     cluster = new TestCluster(3, files.getBrokerSettings());
     cluster.startCluster();
@@ -72,6 +75,16 @@ abstract class SecuredClusterTest {
       TestCluster.waitUntil(
           name + " exceeds " + threshold, () -> files.readMetric(broker, name) > threshold);
     }
+  }
+
+  CommandResult runCommand(Path clientFile, String command, String input) {
+    return CommandResult.runCommand(
+        input.getBytes(UTF_8),
+        command + " --timeout 120s",
+        "--dir",
+        cluster.getDirectory(),
+        "--client-config",
+        clientFile);
   }
 
   long sumMetric(String name) {

@@ -1,7 +1,6 @@
 package io.seglog.systemtests;
 
 import static io.seglog.systemtests.SecurityFiles.PASSWORD;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -454,16 +453,6 @@ class SecurityTest extends SecuredClusterTest {
           "the quota is loaded", () -> sendPing.get().toString().contains("quota connections=1"));
     }
     TestCluster.waitUntil("the connection is released", () -> sendPing.get().isSuccess());
-  }
-
-  private CommandResult runCommand(Path clientFile, String command, String input) {
-    return CommandResult.runCommand(
-        input.getBytes(UTF_8),
-        command + " --timeout 120s",
-        "--dir",
-        cluster.getDirectory(),
-        "--client-config",
-        clientFile);
   }
 
   private SeglogClient connectClient(String name) throws IOException {
