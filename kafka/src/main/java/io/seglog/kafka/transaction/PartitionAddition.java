@@ -44,6 +44,7 @@ public final class PartitionAddition {
   private final TransactionalProducer producer;
   private final RangeCaller caller;
   private final List<Partition> partitions;
+  private final Map<String, List<Partition>> partitionsByTopic;
   private final Map<Partition, Errors> finalErrors = new HashMap<>();
 
   private PartitionAddition(
@@ -68,6 +69,11 @@ public final class PartitionAddition {
                 topic.partitions().stream().map(index -> new Partition(topic.name(), index)))
             .distinct()
             .toList();
+    partitionsByTopic =
+        partitions.stream()
+            .collect(
+                Collectors.groupingBy(
+                    Partition::topicName, LinkedHashMap::new, Collectors.toList()));
   }
 
   /** Only Kafka's brokers send versions above 3. */
@@ -85,8 +91,31 @@ public final class PartitionAddition {
         .sendRequest();
   }
 
+  /**
+   * A client sends no EndTxn after its first addition is refused, so that must open no range: the
+   * transaction would hold consumers until its timeout, which also fences the producer.
+   */
   private void runAttempt(long number, Consumer<Result<NumberCheck>> callback) {
     finalErrors.clear();
+    FanOut.<Map.Entry<String, List<Partition>>, Empty>collectResults(
+        List.copyOf(partitionsByTopic.entrySet()),
+        (entry, done) -> {
+          var topic = TopicSelector.of(entry.getKey(), Uuid.ZERO_UUID);
+          caller.resolveTopic(
+              topic, result -> done.accept(recordFinalError(entry.getValue(), topic, result)));
+        },
+        result -> {
+          if (!finalErrors.isEmpty()) {
+            callback.accept(Result.ofFailure(ErrorCode.INVALID_REQUEST, "a topic is refused"));
+          } else if (result.isFailure()) {
+            callback.accept(Result.ofFailure(result.getFailure()));
+          } else {
+            beginTransaction(number, callback);
+          }
+        });
+  }
+
+  private void beginTransaction(long number, Consumer<Result<NumberCheck>> callback) {
     // Without a number, no register has confirmed that the producer id is the client's.
     List<Partition> openedPartitions = number == NumberCheck.NO_NUMBER ? List.of() : partitions;
     List<Consumer<Consumer<Result<NumberCheck>>>> steps =
@@ -118,7 +147,6 @@ public final class PartitionAddition {
         });
   }
 
-  /** Fails only retryably. A final error goes to {@link #finalErrors}. */
   private void beginInRange(Partition partition, long number, Consumer<Result<Empty>> callback) {
     var topic = TopicSelector.of(partition.topicName(), Uuid.ZERO_UUID);
     caller.callLeader(
@@ -133,19 +161,22 @@ public final class PartitionAddition {
                         .setTransaction(producer.createKey(number)))
                 .setProducerEpoch(producer.epoch())
                 .build(),
-        result -> {
-          if (result.isSuccess()) {
-            callback.accept(result);
-          } else if (Failures.isRetryable(result.getFailure())
-              || result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
-            // After a newer number, the retry learns from the register that it is fenced.
-            callback.accept(
-                Result.ofFailure(ErrorCode.COORDINATOR_LOADING, result.getFailure().getMessage()));
-          } else {
-            finalErrors.put(partition, KafkaErrors.toPartitionError(result.getFailure(), topic));
-            callback.accept(Result.DONE);
-          }
-        });
+        result -> callback.accept(recordFinalError(List.of(partition), topic, result)));
+  }
+
+  /** Fails only retryably. A final error of {@code affected} goes to {@link #finalErrors}. */
+  private Result<Empty> recordFinalError(
+      List<Partition> affected, TopicSelector topic, Result<?> result) {
+    if (result.isSuccess()) {
+      return Result.DONE;
+    }
+    // After a newer number, the retry learns from the register that it is fenced.
+    if (Failures.isRetryable(result.getFailure()) || result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+      return Result.ofFailure(ErrorCode.COORDINATOR_LOADING, result.getFailure().getMessage());
+    }
+    Errors error = KafkaErrors.toPartitionError(result.getFailure(), topic);
+    affected.forEach(partition -> finalErrors.put(partition, error));
+    return Result.DONE;
   }
 
   private void sendResponse(Result<Long> result) {
@@ -158,11 +189,6 @@ public final class PartitionAddition {
               ? Errors.NONE
               : TransactionHandler.selectError(call, result.getFailure());
     }
-    Map<String, List<Partition>> partitionsByTopic =
-        partitions.stream()
-            .collect(
-                Collectors.groupingBy(
-                    Partition::topicName, LinkedHashMap::new, Collectors.toList()));
     var topics =
         new AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResultCollection(
             partitionsByTopic.size() + KeyedArrayCost.PRESIZE_MARGIN);

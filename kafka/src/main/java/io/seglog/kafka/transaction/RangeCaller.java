@@ -9,6 +9,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.Route;
@@ -31,6 +32,11 @@ final class RangeCaller {
     this.directory = directory;
     this.routes = routes;
     limiter = new ConcurrencyLimiter(context.getEventLoop(), MAX_CONCURRENT_CALL_COUNT);
+  }
+
+  /** Fails if the topic is absent, or the client lacks the permission. */
+  void resolveTopic(TopicSelector topic, Consumer<Result<TopicId>> callback) {
+    limiter.submitTask(slotDone -> directory.resolveId(topic, slotDone), callback);
   }
 
   <Q extends MessageLite, R extends MessageLite> void callLeader(

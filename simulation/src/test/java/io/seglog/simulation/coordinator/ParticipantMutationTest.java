@@ -107,7 +107,11 @@ final class ParticipantMutationTest {
             HISTORY, "read/AbortFilter", "&& batch.getBaseOffset() < abort.getValue()", ""),
         Arguments.of(
             VERSION_1 + "lateOffsetsDoNotJoinNextTransaction",
-            new SourcePatch("transactions", "TransactionCoordinator", "connectionStartNanos - newestNanos < 0", "false")),
+            new SourcePatch(
+                "transactions",
+                "TransactionCoordinator",
+                "connectionStartNanos - newestNanos < 0",
+                "false")),
         createCoordinatorMutation(HISTORY, "if (connectionNumber != number)", "if (false)"),
         createCoordinatorMutation(
             VERSION_1 + "lateCommitLeavesNextTransactionOpen",

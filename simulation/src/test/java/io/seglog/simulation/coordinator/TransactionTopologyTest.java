@@ -14,6 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -45,6 +48,26 @@ class TransactionTopologyTest {
     cluster.shards.runSeconds(5);
 
     assertThat(listTransactionalIds(cluster)).containsExactly("id");
+  }
+
+  @Test
+  void refusedAdditionBeginsNoTransaction() {
+    var cluster = new TransactionCluster(1, 3, Settings.DEFAULTS, TOPIC);
+    WireProducer producer = startProducer(cluster, "id", Protocol.KAFKAJS);
+    var request = (AddPartitionsToTxnRequestData) producer.createAddPartitionRequest(TOPIC);
+    request
+        .v3AndBelowTopics()
+        .add(new AddPartitionsToTxnTopic().setName("absent").setPartitions(List.of(0)));
+
+    var response =
+        (AddPartitionsToTxnResponseData)
+            cluster.connect(cluster.drawBroker(), "kafkajs").callApi(request, 1);
+
+    assertThat(response.resultsByTopicV3AndBelow())
+        .map(topic -> Errors.forCode(topic.resultsByPartition().find(0).partitionErrorCode()))
+        .containsExactly(Errors.OPERATION_NOT_ATTEMPTED, Errors.UNKNOWN_TOPIC_OR_PARTITION);
+    assertThat(cluster.fetchCommitted(TOPIC, 0).highWatermark()).isZero();
+    assertThat(cluster.readRecord("id").orElseThrow().hasBegunNumber()).isFalse();
   }
 
   @ParameterizedTest
