@@ -32,7 +32,7 @@ These alternatives were rejected by reasoning or by a model of the protocol, and
   `INVALID_TXN_STATE` differently from a fence, so the adapter reads the register after that refusal.
 - **`add.partitions.to.txn.retry.backoff.ms=1` is all the tuning that Kafka needs.** With it, `bin/transaction-benchmark` gave Kafka 17 to 18 transactions a second with one producer and 537 to 611
   with 32, against 131 and 1,628 in an earlier measurement with another program. The client made no retry, and its Produce requests took 30 to 40 ms. Default socket buffers and
-  `replica.fetch.wait.max.ms=5` did not help, in single runs on a busy host. The cause is not traced, so the ratios of 17 and 7 are not a result. Against the earlier figures, they are 2.4 and 2.5.
+  `replica.fetch.wait.max.ms=5` did not help, in single runs on a busy host. The cause is [below](#independent-check), and the ratios of 17 and 7 are not a result. Against the earlier figures, they are 2.4 and 2.5.
 
 ## Measurements
 
@@ -40,3 +40,27 @@ The current figures are in [transactions.md](../docs/using/transactions.md#speed
 Not tried: sending an `accept` to only two acceptors, which would save a third of the Raft commands, but make reads repair more often.
 
 `TransactionFaultTest` passed 306 seeds of late requests, moved coordinators and crashes. On real brokers, 16 producers ran through a kill and a pause of 8 s, and each record was read once.
+
+## Independent check
+
+A model-run check by a reader who wrote none of the code.
+
+| Found | How | Fix |
+|---|---|---|
+| franz-go could not join a classic group: 3 of the 6 cases of its `TestTxnEtl` never got past `NOT_COORDINATOR`. | It sends ApiVersions 5. The refusal listed all APIs, which franz-go takes as final, so its first connections had no software name and got a gateway as coordinator. Its later, named ones were not forwarded. | The refusal lists only ApiVersions, as Kafka's does. |
+| ListTransactions omitted an open transaction for good after one of its topics was deleted. | Reading: the hint named a lower broker that no longer had the range. | That broker must confirm the transaction, with one call per hinted range. Without any deduplication nothing could be hidden, but Java's admin client would report most transactions several times. |
+| A late copy of a transaction's offsets moved it behind the producer's later pending transaction, and its commit then dropped the later offsets. | Reading. It needs an abort between the two, and a copy that passes the check of connections, so only a unit test shows it. | A write below a pending number of its producer is ignored. |
+| A refused AddPartitionsToTxn still opened its other ranges, which held consumers until the timeout fenced the producer. | Reading | All topics are resolved first. A partition index that does not exist is still found only afterwards. |
+| The benchmark's Kafka used version 1. | DescribeFeatures showed only `metadata.version`, because nothing had formatted the cluster. Records waited 54 ms of a 59 ms transaction in the producer's queue, whose backoff after `CONCURRENT_TRANSACTIONS` is 20 ms. | The benchmark upgrades the feature, and checks the producers' epochs. |
+
+With version 2 and 15 s of warm-up on a busy host, Kafka still reached only 24 to 27 transactions a second with one producer. Its request log showed no single wait, but about ten serial steps of 2 to 7 ms
+after only some hundred transactions. So 32 producers should warm it up first, on an idle host.
+
+**Held.** Spring with both group protocols copied 4,000 records once, across rollbacks, a rebalance, and kills of the group's coordinator and of a job. Four KafkaJS producers ended 2,320 transactions across two kills and a pause of 9 s,
+with no lost, torn, repeated or aborted record visible, and the right offsets. The three failing cases of librdkafka's suite are all off by the offset of `BEGIN`; the two of test 0103 pass with that offset added.
+`WireProducer` rightly keeps its connection after a resend request, because only clients that do so get one.
+
+**Left as it is.** A native fetch that returns the committed offset while another is pending is not wrong: the pending one may still abort, and native members deliver at least once.
+A group's session does not count offsets that only transactions have committed, so in an outage of the topic's shard it keeps its assignment, as for a range without an offset.
+
+**Not checked:** recovery of two acceptor shards under open transactions, and a tenant's forged requests beyond InitProducerId on a secured cluster, whose checks were only read.
