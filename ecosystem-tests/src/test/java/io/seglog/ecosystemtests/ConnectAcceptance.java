@@ -11,11 +11,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Distributed Kafka Connect, in which Debezium copies a PostgreSQL table to a compacted topic. */
+/** Distributed Kafka Connect, in which Debezium copies a PostgreSQL table to a topic. */
 class ConnectAcceptance {
   private static final String TOPIC = "shop.public.accounts";
 
@@ -33,8 +35,8 @@ class ConnectAcceptance {
     var database = new PostgresServer(programs, databaseDirectory, databasePort);
     database.executeSql("CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL)");
     changeRows(database);
-    Process worker = startWorker("connect-first");
-    TestCluster.waitUntil("the worker accepts the connector", this::tryCreateConnector);
+    Process worker = startWorker("connect-first", /* isExactlyOnce= */ false);
+    createConnector(/* isExactlyOnce= */ false);
     verifyTopic(database);
 
     changeRows(database);
@@ -50,11 +52,50 @@ class ConnectAcceptance {
     // The next worker finds the connector and its position only in the compacted topics.
     worker.destroyForcibly().onExit().join();
     changeRows(database);
-    startWorker("connect-second");
+    startWorker("connect-second", /* isExactlyOnce= */ false);
     verifyTopic(database);
     assertThat(Files.readString(ExternalPrograms.getLogFile("connect-second")))
         .contains("Found previous")
         .doesNotContain("Exporting data from table");
+  }
+
+  @Test
+  void storesEachInsertOnceAcrossBrokerKillAndWorkerKill() throws IOException {
+    var database = new PostgresServer(programs, databaseDirectory, databasePort);
+    database.executeSql("CREATE TABLE accounts (id int PRIMARY KEY, balance int NOT NULL)");
+    insertRows(database);
+    Process worker = startWorker("connect-exactly-once-first", /* isExactlyOnce= */ true);
+    createConnector(/* isExactlyOnce= */ true);
+    verifyInserts(database);
+
+    insertRows(database);
+    cluster.killLeader(TOPIC, _ -> true);
+    insertRows(database);
+    verifyInserts(database);
+
+    TestCluster.waitUntil(
+        "the task has an open transaction",
+        () -> {
+          insertRows(database);
+          return cluster.getAdmin().listTransactions().join().getTransactionsCount() > 0;
+        });
+    worker.destroyForcibly().onExit().join();
+    insertRows(database);
+    startWorker("connect-exactly-once-second", /* isExactlyOnce= */ true);
+    verifyInserts(database);
+  }
+
+  private void insertRows(PostgresServer database) {
+    database.executeSql(
+        "INSERT INTO accounts SELECT id, 0 FROM generate_series(%d, %d) AS id"
+            .formatted(nextId, nextId + 499));
+    nextId += 500;
+  }
+
+  private void verifyInserts(PostgresServer database) {
+    verifyEvents(
+        database,
+        () -> cluster.readRecords(TOPIC).stream().map(record -> record.get("value").getAsString()));
   }
 
   private void changeRows(PostgresServer database) {
@@ -69,12 +110,12 @@ class ConnectAcceptance {
   }
 
   private void verifyTopic(PostgresServer database) {
+    verifyEvents(database, () -> cluster.readLatestValues(TOPIC).values().stream());
+  }
+
+  private static void verifyEvents(PostgresServer database, Supplier<Stream<String>> reader) {
     AcceptanceCluster.waitForValue(
-        () ->
-            cluster.readLatestValues(TOPIC).values().stream()
-                .map(ConnectAcceptance::formatRow)
-                .sorted()
-                .toList(),
+        () -> reader.get().map(ConnectAcceptance::formatRow).sorted().toList(),
         database.executeSql("SELECT id, balance FROM accounts").lines().sorted().toList());
   }
 
@@ -86,7 +127,7 @@ class ConnectAcceptance {
         : event;
   }
 
-  private Process startWorker(String name) throws IOException {
+  private Process startWorker(String name, boolean isExactlyOnce) throws IOException {
     Path pluginDirectory = ExternalPrograms.DIRECTORY.resolve("debezium/target");
     Path config =
         Files.writeString(
@@ -107,12 +148,18 @@ class ConnectAcceptance {
             status.storage.max.compaction.lag.ms=1000
             offset.flush.interval.ms=500
             scheduled.rebalance.max.delay.ms=0
+            exactly.once.source.support=%s
             """
-                .formatted(cluster.getKafkaBootstrap(), workerPort, pluginDirectory));
+                .formatted(
+                    cluster.getKafkaBootstrap(),
+                    workerPort,
+                    pluginDirectory,
+                    isExactlyOnce ? "enabled" : "disabled"));
     return programs.startJava(name, "org.apache.kafka.connect.cli.ConnectDistributed", config);
   }
 
-  private boolean tryCreateConnector() {
+  /** Compaction would hide the duplicates of an exactly-once source. */
+  private void createConnector(boolean isExactlyOnce) {
     String config =
         """
         {
@@ -123,14 +170,18 @@ class ConnectAcceptance {
           "database.user": "postgres",
           "database.dbname": "postgres",
           "topic.prefix": "shop",
+          "exactly.once.support": "%s",
           "topic.creation.default.partitions": "3",
           "topic.creation.default.replication.factor": "3",
-          "topic.creation.default.cleanup.policy": "compact",
+          "topic.creation.default.cleanup.policy": "%s",
           "topic.creation.default.compression.type": "lz4",
           "topic.creation.default.max.compaction.lag.ms": "1000"
         }
         """
-            .formatted(databasePort);
+            .formatted(
+                databasePort,
+                isExactlyOnce ? "required" : "requested",
+                isExactlyOnce ? "delete" : "compact");
     var request =
         new ProcessBuilder(
             "curl",
@@ -141,6 +192,8 @@ class ConnectAcceptance {
             "--json",
             "@-",
             "http://127.0.0.1:" + workerPort + "/connectors/accounts/config");
-    return Programs.runProgram(request, config).exitStatus() == 0;
+    TestCluster.waitUntil(
+        "the worker accepts the connector",
+        () -> Programs.runProgram(request, config).exitStatus() == 0);
   }
 }
