@@ -38,7 +38,7 @@ Three brokers on 4 cores of an idle AMD host. The new build also has the first c
 | A round of 8, and half the pause of pushes | 25.9 | 40 | 5.4; 8.5 | 6.3; 10.2 |
 | **A round of 12**, two phases | 25.3, 23.8 | 35, 34 | 6.7, 6.2; 10.9, 10.4 | 9.0, 8.4; 14.3, 13.8 |
 
-The round of 12 was chosen for its CPU time. It **costs 2.4 ms of acknowledgement latency, and misses half of 0.3's end-to-end p50,** which the round of 8 with faster pushes meets for a sixth more loop time.
+The round of 12 was chosen for its CPU time, and [later limited to 1.5 ms](#the-limit-of-the-round). It **costs 2.4 ms of acknowledgement latency, and misses half of 0.3's end-to-end p50,** which the round of 8 with faster pushes meets for a sixth more loop time.
 
 Gathering a team from three leaders to one, by itself, lowered the loop's share from 45 to 41% and the end-to-end p50 from 24 to 17 ms, in two clusters that shared a saturated disk.
 Only almost equal parts count, so that a stray range beside a run's two leaders moves nothing.
@@ -55,7 +55,7 @@ Only almost equal parts count, so that a stray range beside a run's two leaders 
 | `bulk:1` | not run | not run | 158,000 | 315,000 |
 
 The targets of 0.45 ms and 15,500 records/s are not reached. The policy gives synchronous producers no pause; what remains was not profiled. **Threads that share a producer lose up to a fifth:** their requests overlap, so they count as an open loop.
-A bound on the round by the number of unanswered batches should separate them, and was not built.
+[A later bound](#few-unanswered-batches) removed that loss.
 
 ### `few-topics` with Kafka's client at 200,000 records/s
 
@@ -81,6 +81,67 @@ Six brokers on 12 cores of the AMD host, with an earlier form of the other pause
 
 The JVM options stay. On 12 overloaded brokers, C2 with the pooled allocator needed 8.3 s of compilation per broker instead of 2.4, and 165 MB of private memory instead of 124. It was still compiling after a minute, and the
 cold start is where these brokers collapse. The pooled allocator alone took 150 MB. It would save the 3% of the samples in which the adaptive one allocates large buffers anew.
+
+## Later changes
+
+These runs are from the Intel host at load averages of 70 to 160, with three brokers on 4 cores that other processes also used. Only large differences mean anything.
+
+### The limit of the round
+
+On an idle host, `teams` at 60,000 records/s had an acknowledgement p50 of 14 to 23 ms and a p99 of 25 to 44, against 6 and 10 to 14 in 0.3. The launcher gives three brokers on 4 cores
+one core each, and so a frame interval of 2 ms. Their rounds reached 8 ms with CPU time to spare, and the native producer then paused for most of the longer round trip.
+
+A round now exceeds 1.5 ms only while the loop waits for a CPU, and the producer's pause is halved. **The two were not measured separately, and the thresholds of that wait are not tuned.**
+Each cell is µs per record; acknowledgement p50; p99 in ms, over 6 to 8 s after 14 s of warm-up.
+
+| Build | 30,000 records/s, load 70 to 80 | 60,000, two runs at load 107 to 160 |
+|---|---|---|
+| 0.3 | 50; 5.4; 13 | 31; 6.3; 32 and 28; 9.0; 43 |
+| Rounds of up to 8 ms | 51; 21.5; 43 | |
+| Up to 3 ms without contention | | 32; 20; 92 and 30; 14; 46 |
+| **Up to 1.5 ms without contention** | 47; 4.7; 13 | **33; 54; 226** and 31; 6.8; 30 |
+
+These runs show **no CPU gain over 0.3**, and on a crowded host the latency can be far worse than 0.3's. In every slow run the teams were still gathering: the Raft journals took 1.4 to 3.7 µs per record,
+and the compilers two to four times 0.3's share. That probably raises the contention, which lengthens the rounds, which lowers the budget of moves. Small brokers were not measured again.
+
+### Few unanswered batches
+
+Every pause of an append is scaled by the sum of the connections' peak counts of unanswered batches in 100 ms, from 0 at 8 to 1 at 40. One run each, in records/s, with two cores per JVM:
+
+| Load | 0.3 | Before | With the bound |
+|---|---|---|---|
+| `shared:8` | 3,395 and 3,728 | 2,499 and 2,813 | 4,555 and 4,286 |
+| `shared:32` | 9,606 and 14,730 | 9,708 and 12,592 | 15,296 and 15,257 |
+
+Brokers of one core kept their batching at 1,700 records/s each: 0.082 commits per record, against 0.080 and 0.082. Many applications that each have a few such threads still count as an open loop.
+The loop's current count of uncommitted batches was rejected on paper. It is about 5 on a small broker without rounds, so the rounds would never start.
+
+### Zeros ahead of the log
+
+The brokers' CPU time for one synchronous producer is 42% system calls, and 35% is in the log writers; no Java method has more than 3% by itself. The profile showed an inode write in the commits:
+a store recycles no file until it has filled and sorted one, so each commit extended the file. It now writes 256 KiB of zeros ahead of frames of up to 16 KiB, which at most doubles the bytes of a new file.
+
+| Three pairs of clusters, each pair at the same time on the same cores | Extending | Zeros ahead |
+|---|---|---|
+| `sync:1`, p50 of the last round in ms | 1.57, 1.54, 1.29 | 1.23, 1.29, 1.15 |
+| Commits within 0.5 ms, in the first two pairs | 16 and 18% | 36 and 37% |
+| A bare synced write of 4 KiB, p50 in ms, two runs | 0.18, 0.30 | 0.09, 0.10 |
+
+Three earlier alternating runs, at loads above 130, had the opposite sign: 354 to 585 records/s against 535 to 660. Without zeros and in a quieter minute, the p50 was 0.47 to 0.57 ms, so the host decides more than either build.
+The simulator's files are too small for zeros. 60 seeds passed with a temporary patch that applied them to all sizes.
+
+### Review
+
+| Checked | Result |
+|---|---|
+| `PacedIoHandler`, by reading | No lost wakeup: a task either precedes `canBlock` or finds the parked thread. Timers bound the park. |
+| TLS on brokers of one core at 9,000 records/s, with a SIGTERM | No failed append and no violation in 917,781 reads |
+| The third leaders in `LocalityTest` | 00fef4fd had removed them. Seeds 1 to 32 have the same one extra leader, and the same three cases of late rolls, with and without the rule for three equal parts. |
+| The log writer in `teams` | No regression with two cores per JVM: 2.9 and 1.2 µs per record at 60,000 and 200,000 records/s, against 3.8 and 1.4, at equal commit counts. Rounds of 1.5 ms have since raised that count by 40%. `bin/storage-benchmark` has no senders, so its commits are not paced, and cost 1.2 µs per batch. |
+| A cold start at 300,000 records/s, mean rate of 12 s | **Probably worse than 0.3:** 195,000, 168,000 and 136,000 against 124,000, 273,000 and 207,000. Side by side on the same cores, 0.3 led in both runs, with and without the gathering of three leaders. The cause is not traced. |
+| One lookup of a committed batch for all subscribers | Not built. The lookups and their clock reads are about 2% of the samples at 60,000 records/s. |
+
+Not checked: librdkafka and real moves under the leader hints, and the latency of a synchronous sender beside open loops, which waits for their rounds by design.
 
 ## Wrong guesses
 

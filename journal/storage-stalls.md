@@ -44,7 +44,7 @@ The first version of the spare file rule kept the space of a deleted topic for u
 | `fdatasync` instead of `O_DSYNC` | p50 0.48 against 0.49 ms at 15 MB/s per writer. At 150 MB/s, one run had 0.59 against 0.88 ms; it was not repeated. Both send a write and a flush. |
 | `fallocate` or `ftruncate` ahead of a growing log | p50 0.73 and 0.64 against 0.72 ms at 15 MB/s, and no gain at 150 MB/s |
 
-Writing zeros ahead was not tried, because it doubles the writes. At low rates the cleaner frees log files anyway, so commits overwrite.
+Writing zeros ahead was not tried then, because it doubles the writes. It was [added later for small frames](load-pacing.md#zeros-ahead-of-the-log).
 
 ## Disk use with a short retention
 
