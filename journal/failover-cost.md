@@ -57,16 +57,75 @@ and took up to a core of the five, so **the counts are results and the stalls ar
 | `fc96b549`, before the cost per group | 0.43; 0.41 | 0; 11 | 6,083; 5,872 | 5.9; 3.4 s | 2.3; 1.9 s | 3.1; 3.1 s |
 | `45a38d99` | 0.39; 0.42 | 11; 12 | 5,120; 4,628 | 3.3; 3.3 s | 1.4; 1.9 s | 2.6; 2.3 s |
 
-Two runs of `datacenter-and-broker-loss:20s` lost nothing, and most appends waited 2 to 3 s for the second failure. But **a few ranges waited 10.6 and 12.5 s, until the return.** They were not traced. One way into that state is certain:
-a segment opens with a held follower, and its leader fails before the other follower has its `SOLE` mark. That follower's fence is then no quorum. A mark in the shard's record of the segment would close the window.
+Two runs of `datacenter-and-broker-loss:20s` lost nothing, and most appends waited 2 to 3 s for the second failure. But **a few ranges waited 10.6 and 12.5 s, until the return.** They were not traced; see [below](#a-segment-that-opens-with-a-sole-follower) for the probable cause.
 The first cut of the second run stalled appends for 8.5 s.
 
-**The stall targets of 2 s and 100 ms are missed.** The brokers used 3.9 of the 5 cores before the cut, and the median append took 100 to 300 ms for several seconds after the cut and after the return.
+**These versions missed the stall targets of 2 s and 100 ms.** The brokers used 3.9 of the 5 cores before the cut, and the median append took 100 to 300 ms for several seconds after the cut and after the return.
 
 - A live leader's range waited 3.06 to 3.08 s in four runs at different loads. That matches the native client's 3 s limit for a new connection after a timeout, as when a stale route names a broker that is cut off. It was not traced.
 - The profile of the survivors is flat. Raft is about 35% of the extra samples. Each entry with a seal also pings all voters for a clock sample, which doubles its messages and adds a round trip.
 - Polling the waiting subscribers at each tick was 6% of the extra samples, and passes over a failed link 5% of the first wave. Both now run a tenth as often.
 - Load balancing moves ranges among the survivors. It now waits while a loop has a backlog of recoveries, but the kept leaders' seals above are still its moves.
+
+## A segment that opens with a sole follower
+
+A segment opened with a held follower, and its leader failed before the other follower had `OPEN` and `SOLE`. That follower's fence was no quorum, so the range waited for the end of the outage.
+The proposal now tells the shard that the successor starts with a sole follower. An original incarnation without the replica has acknowledged nothing, and no `REVOKE`, so it may seal the segment empty.
+
+| Option | Verdict |
+|---|---|
+| A flag in the shard's segment, with the sole follower listed first | Kept. The model has no violation in 12.5 million states, and a counterexample if the leader ignores the flag, or if an empty replica or an old disk counts as unopened. |
+| No flag: the first follower of every segment must open before a commit | Rejected by reasoning: every roll would wait for one particular follower. |
+| The flag only requires the `OPEN`, and `SOLE` follows as before | Rejected by reasoning: a follower with only the `OPEN` cannot tell whether the other one counts. |
+
+One run of `datacenter-and-broker-loss:20s` then had no blocked range, and the second failure stalled appends for 1.8 s. The window is narrow, so the schedule in `SoleFollowerSafetyTest` is the proof, and that run is not.
+Two failures within the 1.5 s before a link is held still block a segment, as any double failure does.
+
+## The slowest appends, traced
+
+A throwaway patch logged each attempt of every batch that took over 80 ms, and a script sampled the CPU time of each thread. The runs have 21 brokers on six cores, and uniform traffic over the topics.
+The host's load average was 40 to 170. **Runs of one build differ by up to 2.4 s, so only the return's gain and the counts exceed the noise.** Each row includes those above it.
+
+| Version | Stall at the cut | After the return | With a live leader | Seals per range | Balancing rolls in the outage |
+|---|---|---|---|---|---|
+| Before | 3.0; 5.3; 2.9 s | 2.3; 1.8; 2.0 s | 2.4; 2.8; 2.5 s | 0.40; 0.37; 0.39 | 494; 172; 396 |
+| Followers before returned leaders, budgeted catch-up, postponed balancing (`d0218906`, with a profiler) | 4.9 s | 1.1 s | 4.5 s | 0.36 | 0 |
+| Experiment: no recovery is urgent without a client; squared contention without a floor | 2.3 s | 0.9 s | 1.8 s | 0.35 | 11 |
+| Kept: 1 s of recent writes in a backlog, squared contention with a floor, former routes (`434b9242`) | 2.5; 2.7; 2.6 s | 1.4; 1.8 s | 1.9; 1.6; 1.9 s | 0.35 | 8; 3 |
+
+The changes of a row were timed together. The traces show what each one removed:
+
+| Cause | Wait | Change | Afterwards |
+|---|---|---|---|
+| A producer had not written a range during the outage, and sent to its returned leader. That one repeated a cached `SHARD_UNAVAILABLE`, which the client retried in place. | 1.9 to 2.3 s | That refusal, or a leader's return, sends one request to a follower. | No such series among the slowest; the follower's shard read takes up to 1.3 s |
+| Balancing had moved a range, and its former leader read the redirect from a shard in an election. | 1.2 to 2.1 s | A loop remembers 1,024 former routes. | A median of 40 to 50 ms among the traced redirects |
+| Balancing moved ranges by loads that the outage had distorted. | Each move leaves stale routes | It waits while a link is silent, and for 30 s after a resume. | See the table |
+| About 3,000 recently written ranges were recovered without a client, while 42 shards held elections on the same cores. Some shards answered nothing for over 2 s. | Up to 4.9 s | In a backlog, only writes within 1 s are urgent. | See the table |
+
+**What remains is CPU time.** The brokers use 4 of 6 cores before the cut, and 5.5 to 6 for eight seconds after it and twelve after the return. In the first seconds the compiler takes up to a core, because each of the 21 JVMs
+runs the failover code for the first time. An ordinary append to a live leader then takes up to 0.6 s. The slowest appends of a lost leader wait 0.6 s for the client's timeout, and 2 s at the follower for an election and a seal.
+The slowest appends of a "live leader" had a stale route to a broker that was cut off, so they wait as those of a lost leader do. The kept leaders' seals that remain (1 to 61) exceed the balancing rolls in the outage; they are probably
+moves in the 4 s between the scenario's sample and the cut.
+
+With Zipf traffic, the slowest appends of live leaders (2.0 s) waited 1.7 s before they had a batch, probably for a first lookup during an election. A cluster of 9 brokers that used
+1.6 of 6 cores stalled for 0.75 s, and 99.8 ms under live leaders. The client's 3 s limit for a new connection was not among the slowest appends, but `TwoCopyFailureTest` shows it: the client asks the absent follower first.
+
+On an idle but slower host, with a shorter warm-up, the brokers used 5.2 to 5.6 of the 6 cores. These runs alternated, and a timeout of 74 s around the command ended the third ones of `434b9242` with 21 brokers:
+
+| Traffic | Stall at the cut: `d9ab1ddf`, `434b9242` | After the return | With a live leader |
+|---|---|---|---|
+| Uniform | 5.6; 4.8; 3.9 s, 4.3; 2.4 s | 1.9; 1.9; 1.8 s, 1.2; 1.4 s | 3.9; 3.1; 3.4 s, 2.9; 2.3 s |
+| Zipf | 2.9; 3.6; 3.5 s, 2.9; 2.8 s | 1.1; 1.1; 1.8 s, 0.7; 1.4 s | 2.7; 3.6; 3.0 s, 2.2; 2.8 s |
+| 9 brokers on a third of their cores | 0.88; 0.82; 0.76 s, 0.74; 0.78; 0.82 s | 72; 95; 121 ms, 69; 77; 60 ms | 766; 623; 110 ms, 659; 770; 522 ms |
+
+The last column of the last row is a wait of the protocol, since CPU time was plentiful. It was not traced.
+
+A run with `--kafka` lost nothing but measured no stall: its p99 was 62 s before the cut, with the brokers on 1.9 cores, so the generator on two cores was probably saturated.
+
+In one outage of 10 minutes, the traces have 2.6 s at the cut, 0.66 s from 25 s until the return, and 0.55 s after it. The scenario then failed before its final verification, because the timeline exceeded the size limit of one record.
+ The clock sample of each seal was left alone, because retention depends on it.
+
+`FailoverCostTest` found one more waste: a segment whose link had been held for 30 s could roll to a pair whose silent member had been held for less, and then rolled again. An overdue link now ends the use of an interrupted pair.
 
 ## Not kept, or not built
 
@@ -79,4 +138,5 @@ The first cut of the second run stalled appends for 8.5 s.
 ## Wrong guesses
 
 - That the first burst of recoveries was the longest stall of the other ranges. Voter replacement and load balancing were both longer.
+- That full collections of the 128 MiB heaps cause the stalls. The logs of all 21 brokers had none from 15 s before the cut.
 - That a follower may skip a recovery whenever it hears its leader again. An operator's unclean seal then reported success without sealing, which `SealSafetyTest` caught.

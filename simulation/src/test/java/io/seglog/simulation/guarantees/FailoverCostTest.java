@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 class FailoverCostTest {
   private static final Duration MAX_FAILOVER_STALL = Duration.ofSeconds(2);
 
+  private static final Duration MAX_SINGLE_OUTAGE_STALL = Duration.ofMillis(1500);
+
   /** The target is 100 ms. The burst of recoveries misses it: see docs/known-issues.md. */
   private static final Duration MAX_OTHER_STALL = Duration.ofMillis(250);
 
@@ -90,7 +92,7 @@ class FailoverCostTest {
   }
 
   private void assertStallsWithinLimits() {
-    assertThat(cluster.findLongestStall(_ -> true)).isLessThan(MAX_FAILOVER_STALL);
+    assertThat(cluster.findLongestStall(_ -> true)).isLessThan(MAX_SINGLE_OUTAGE_STALL);
     assertThat(cluster.findLongestStall(this::keepsLeader)).isLessThan(MAX_OTHER_STALL);
   }
 
