@@ -99,8 +99,12 @@ public final class RpcAcceptor {
         authenticator = authenticatorFactory.apply(connection);
       }
       try {
-        int typeCode = Frames.readHeader(frame).typeCode();
-        if (typeCode == MessageType.AUTHENTICATE.getCode()) {
+        Frames.Header header = Frames.readHeader(frame);
+        int typeCode = header.typeCode();
+        if (header.kind() == Frames.KIND_FAILURE) {
+          // The requester has refused a reverse connection. That frame also has the type HELLO.
+          connection.close();
+        } else if (typeCode == MessageType.AUTHENTICATE.getCode()) {
           sendSaslAnswer(
               authenticator.answerSaslMessage(Frames.readMessage(frame, SaslMessage.parser())));
         } else if (typeCode == MessageType.HELLO.getCode()) {

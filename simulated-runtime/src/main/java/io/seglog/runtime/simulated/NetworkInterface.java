@@ -31,7 +31,8 @@ public final class NetworkInterface {
 
   /**
    * Returns the time for which an inbound frame of {@code stream} waits. The streams with a backlog
-   * share the link equally, and each frame waits at least for the queue that they keep filled.
+   * share the link equally, and each frame waits at least for the queue that they keep filled. A
+   * waiting frame keeps its share when another stream starts, so the sum can exceed the rate then.
    */
   long enqueueFrame(long nowNanos, int sizeBytes, TcpStream stream) {
     if (inboundBytesPerSecond == 0) {

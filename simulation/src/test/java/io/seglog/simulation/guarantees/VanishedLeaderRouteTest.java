@@ -20,8 +20,10 @@ class VanishedLeaderRouteTest {
     fixture.runSeconds(idleSeconds);
     fixture.decommissionBroker(leader);
     fixture.simulator.getNetwork().isolateHost(leader.getMachine().getHostName());
-    // The client's broker for lookups may be the removed one too. This leaves the producer's route.
-    fixture.getHealth();
+    if (idleSeconds > 0) {
+      // The broker for lookups may be the removed one too. This leaves the producer's route.
+      fixture.getHealth();
+    }
 
     long startNanos = fixture.simulator.getNanoTime();
     fixture.appendRecords(1);
