@@ -127,6 +127,9 @@ class KafkaSecurityTest extends SecuredClusterTest {
           .hasCauseInstanceOf(TopicAuthorizationException.class);
       assertThat(otherAdmin.listTransactions().all().get()).isEmpty();
       assertThat(ownerAdmin.listTransactions().all().get()).hasSize(1);
+      assertThat(cluster.runCommand("transaction describe alice-1").requireSuccess())
+          .as("the answer for the admin of seglog-certificates")
+          .contains("Ongoing");
 
       owner.commitTransaction();
     }
