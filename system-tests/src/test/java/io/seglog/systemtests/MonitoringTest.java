@@ -54,6 +54,20 @@ class MonitoringTest {
   }
 
   @Test
+  void refusesRecordsForForeignHostHeader() throws IOException {
+    URI uri = URI.create(getUrl("/api/records?name=clicks"));
+    assertThat(fetchPage(uri.toString())).startsWith("200");
+
+    try (var socket = new Socket(uri.getHost(), uri.getPort())) {
+      String request = "GET /api/records?name=clicks HTTP/1.0\r\nHost: other.example:80\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .startsWith("HTTP/1.1 403");
+    }
+  }
+
+  @Test
   void answersHealthCheckWhileManyClientsKeepConnectionsAlive() throws IOException {
     var sockets = new ArrayList<Socket>();
     URI uri = URI.create(getUrl("/healthz"));

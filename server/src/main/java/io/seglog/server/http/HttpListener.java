@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The broker's HTTP server. */
@@ -53,6 +54,10 @@ public final class HttpListener {
 
   /** The paths that need the describe permission on the cluster. */
   private static final Set<String> CLUSTER_PATHS = Set.of("/metrics", "/api/health");
+
+  /** The hosts whose address no other site's DNS server controls. */
+  private static final Pattern LOCAL_HOST_PATTERN =
+      Pattern.compile("localhost|[0-9.]+|\\[[0-9a-f:.]+]", Pattern.CASE_INSENSITIVE);
 
   private final Broker broker;
   private final ConsoleQueries queries;
@@ -124,7 +129,12 @@ public final class HttpListener {
   private HttpResponse authenticateAndRoute(String path, HttpExchange exchange) throws IOException {
     BrokerSecurity security = broker.context().security();
     if (security == null) {
-      return routeAuthenticatedRequest(path, exchange, null);
+      return path.equals("/api/records") && hasForeignHost(exchange)
+          ? HttpResponse.ofText(
+              403,
+              "without security.dir, records are shown only at localhost, an IP address or"
+                  + " advertised.host")
+          : routeAuthenticatedRequest(path, exchange, null);
     }
     Result<Principal> result = HttpSecurity.authenticateRequest(exchange, security);
     if (CLUSTER_PATHS.contains(path)) {
@@ -136,6 +146,17 @@ public final class HttpListener {
     return result.isSuccess()
         ? routeAuthenticatedRequest(path, exchange, result.getValue())
         : HttpResponse.ofFailure(result.getFailure());
+  }
+
+  /** Any web page can make its own host name resolve to a loopback listener (DNS rebinding). */
+  private boolean hasForeignHost(HttpExchange exchange) {
+    String host =
+        Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Host"), "")
+            .replaceFirst(":\\d+$", "");
+    return exchange.getHttpContext().getServer().getAddress().getAddress().isLoopbackAddress()
+        && !LOCAL_HOST_PATTERN.matcher(host).matches()
+        && !host.equalsIgnoreCase(
+            broker.context().settings().getValue(BrokerSettings.ADVERTISED_HOST));
   }
 
   private HttpResponse routeAuthenticatedRequest(
