@@ -68,3 +68,9 @@ With all changes, one run each met it, with verdicts after 5 s: 19 ms against 39
 One loop gave 177,000 and 895,000, so the loop count is not the only cause. Without thread priorities it was 408,000 and 867,000. That spread decides nothing, and needs an idle host.
 
 Not checked: the heap of a real broker during a snapshot transfer, an expired certificate, and Kafka producers behind a narrow link in a cluster of three.
+
+### Review of those fixes
+
+A third model read them. A refused reverse connection was decoded as a client's `Hello`, whose `service` was the error code; it is now closed, and `ReverseConnectionTest` covers the handshake.
+The shared link is the more lenient model: a waiting frame keeps its share when another stream starts, so bursts can exceed the rate. The 2 failures of 32 with the single queue are therefore not explained.
+A reverse connection is matched by broker id only, and so is a direct one.

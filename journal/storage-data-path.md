@@ -110,6 +110,7 @@ Four defects were found by reading the code and the simulator's counters. Each h
 
 Every tenth simulated seed now has topics of large values; 342 of 362 such seeds wrote bulk files, and none failed. The first version of that workload had no rate limit.
 Seeds 400 and 410 then stored 390 and 204 MB, and their decommissions exceeded the progress timeout. Seed 410 had a repair rate of 1.3 MB/s.
+A review replayed both on later code without the send limit, and both passed. Seed 400 drew 1.2 MB/s too. The last decommission of seed 410 ended 27 s after the faults, and 4 s after them with 8 times the repair rate.
 
 | Check on three real brokers of the busy host, with librdkafka | Result |
 |---|---|

@@ -73,17 +73,16 @@ class ReverseConnectionTest {
     var client = new RpcNode(simulator.createEnvironment("client"), Hello.getDefaultInstance());
 
     Result<Empty> result =
-        simulator.awaitResult(
-            callback ->
-                client.call(
-                    unconnectable.getEndpoint(),
-                    new RpcMethod<>(
-                        MessageType.OPEN_REVERSE_CONNECTION,
-                        ReverseConnectionRequest.parser(),
-                        Empty.parser()),
-                    ReverseConnectionRequest.getDefaultInstance(),
-                    TIMEOUT_NANOS,
-                    callback));
+        simulator.awaitResult(callback ->
+            client.call(
+                unconnectable.getEndpoint(),
+                new RpcMethod<>(
+                    MessageType.OPEN_REVERSE_CONNECTION,
+                    ReverseConnectionRequest.parser(),
+                    Empty.parser()),
+                ReverseConnectionRequest.getDefaultInstance(),
+                TIMEOUT_NANOS,
+                callback));
 
     assertThat(result.hasErrorCode(ErrorCode.NOT_AUTHORIZED)).isTrue();
   }
@@ -98,14 +97,13 @@ class ReverseConnectionTest {
   }
 
   private Result<Empty> callUnconnectableBroker() {
-    return simulator.awaitResult(
-        callback ->
-            requester.node.call(
-                unconnectable.getEndpoint(),
-                PROBE,
-                Empty.getDefaultInstance(),
-                TIMEOUT_NANOS,
-                callback));
+    return simulator.awaitResult(callback ->
+        requester.node.call(
+            unconnectable.getEndpoint(),
+            PROBE,
+            Empty.getDefaultInstance(),
+            TIMEOUT_NANOS,
+            callback));
   }
 
   private final class Peer implements PeerAuthenticator {
