@@ -81,3 +81,23 @@ What remains, in percent of all samples:
 
 Next to try: look a committed batch up once for all of its subscribers, with one clock read; encode a frame once for both followers, with slots per loop; and parse
 entries from a `MemorySegment`, because the checked `ByteBuf` accessors are spread over every stage.
+
+## Independent test
+
+It covered the link and the [recovery of lost leaders](failover-cost.md), on a host with a load average of 60 to 170. It found no loss and no wrong answer.
+
+| Check | Result |
+|---|---|
+| `bin/simulate`, seeds 1 to 1,000 before segments could open with a sole follower, and 1,001 to 1,450 after | No failure. Of the latter, 30% had a CPU limit, and so pacing. |
+| The CPU limit together with large values | Seeds 1,050 and 1,230 missed latency limits. The CPU model charges each byte like metadata, so the seeds no longer combine the two. |
+| `FlappingLinkTest`, 600 seeds of each case | No range blocked. A first version blocked 15 of 3,000 runs; they passed once the test did what gossip and the shard do for a segment that no follower has opened. |
+| `bin/fault-suite` | No violation |
+| `bin/audit-promises --rate 10000` | Every safety rule held. `WRITERS_RECOVER` failed twice for Kafka producers with timeouts of 1 and 3 s, while simulations shared the six cores. Without them, the same two faults recovered in 10 and 12 s. |
+| `datacenter-and-broker-loss:20s`, one run each | No range waited for the return. The longest stall was 1.6 s with 12 brokers. With 21 it was 5.0 s at the cut, and 2.0 s at the second failure. |
+| A simulated leader of 1,500 quiet ranges, with 0.1 cores per broker | Offset queries and Kafka fetches took at most 0.6 s during the 9 s of recoveries. Its repair took 40 s, and its decommission 34 s. |
+
+- The order of `RecoverySchedule` depended on the sole-follower mark, which can change while a replica is in the sorted set. A sealed replica could then stay scheduled for good.
+  Reading the code found this, and no test reproduces it.
+- A sole follower sealed 0.5 s after its leader failed, but the append took 3.6 s. The native client has no answer from the absent follower, and its timeout for a first connection is 3 s. That is open.
+
+Not checked: transactions beside a sole follower, catch-up across a damaged chunk other than by random seeds, memory in an outage of hours, and repair speed against 0.3.
