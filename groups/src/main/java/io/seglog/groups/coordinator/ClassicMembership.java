@@ -12,6 +12,7 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.memory.MemoryAccount;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,6 +87,9 @@ public final class ClassicMembership {
   public void joinGroup(
       MemberClient client, JoinGroupRequestData request, Consumer<JoinGroupResponseData> callback) {
     group.getInstanceIdValidator().checkMember(request.memberId(), request.groupInstanceId());
+    // The library counts each entry as a member's vote, and then finds no common protocol.
+    var protocolNames = new HashSet<String>();
+    request.protocols().removeIf(protocol -> !protocolNames.add(protocol.name()));
     long opaqueBytes =
         2L
                 * (client.clientId().length()

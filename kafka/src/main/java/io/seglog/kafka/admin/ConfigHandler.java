@@ -186,6 +186,12 @@ public record ConfigHandler(AdminOperations operations) {
     int localId = operations.context().getMembership().getLocalMember().getBrokerId();
     boolean isLocal = resource.resourceName().equals(String.valueOf(localId));
     if (resource.resourceType() == ConfigResource.Type.BROKER.id()) {
+      if (!resource.resourceName().matches("\\d*")) {
+        return createDescription(
+            resource,
+            new ApiError(Errors.INVALID_REQUEST, "resourceName must be a broker id, or empty"),
+            List.of());
+      }
       var entries = new ArrayList<>(configs.describeKafkaKeys());
       entries.addAll(isAllowed && isLocal ? configs.describeSettings() : List.of());
       return createDescription(resource, ApiError.NONE, entries);
@@ -275,12 +281,12 @@ public record ConfigHandler(AdminOperations operations) {
     resource
         .configs()
         .forEach(config -> entriesByKey.remove(TopicConfigs.normalizeKey(config.name())));
-    resource
-        .configs()
-        .forEach(config ->
-            entriesByKey.put(
-                config.name(),
-                createEntry(config.name(), requireValue(config.name(), config.value()))));
+    for (var config : resource.configs()) {
+      String key = config.name();
+      if (entriesByKey.put(key, createEntry(key, requireValue(key, config.value()))) != null) {
+        throw Errors.INVALID_REQUEST.exception("key " + Failures.quoteText(key) + " is repeated");
+      }
+    }
     return AlterTopic.newBuilder().addAllConfigChanges(entriesByKey.values());
   }
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ApiError;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsResponse;
@@ -69,6 +71,13 @@ public record DeletionHandler(AdminOperations operations) {
   private void deleteTopics(KafkaCall<DeleteTopicsRequest> call) {
     DeleteTopicsRequestData request = call.getRequest().data();
     var options = new Options(request.timeoutMs(), /* validateOnly= */ false);
+    if (request.topics().stream()
+        .anyMatch(topic -> topic.name() != null && !topic.topicId().equals(Uuid.ZERO_UUID))) {
+      // The name may belong to a newer topic than the id does.
+      call.sendError(
+          Errors.INVALID_REQUEST.exception("a topic must have a name or an id, not both"));
+      return;
+    }
     var topics = new LinkedHashSet<TopicSelector>();
     request.topicNames().forEach(name -> topics.add(TopicSelector.ofName(name)));
     request.topics().forEach(topic -> topics.add(TopicSelector.of(topic.name(), topic.topicId())));

@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.message.JoinGroupRequestData.JoinGroupRequestProtocol;
 import org.apache.kafka.common.message.SyncGroupRequestData.SyncGroupRequestAssignment;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
@@ -62,9 +63,21 @@ final class GroupRequests {
   }
 
   static ApiMessage createResponse(AbstractRequest request, Result<ApiMessage> result) {
-    return result.isSuccess()
-        ? result.getValue()
-        : request.getErrorResponse(GroupErrors.toException(result.getFailure())).data();
+    if (result.isSuccess()) {
+      return result.getValue();
+    }
+    boolean hasEmptyGroupId =
+        switch (request) {
+          case JoinGroupRequest _, SyncGroupRequest _, LeaveGroupRequest _, OffsetDeleteRequest _ ->
+              getGroupName(request).isEmpty();
+          default -> false;
+        };
+    return request
+        .getErrorResponse(
+            hasEmptyGroupId
+                ? Errors.INVALID_GROUP_ID.exception()
+                : GroupErrors.toException(result.getFailure()))
+        .data();
   }
 
   static ByteString encodeMessage(ApiMessage message, short version) {

@@ -47,6 +47,12 @@ public record TransactionHandler(AdapterContext context) {
 
   private void initializeProducer(KafkaCall<InitProducerIdRequest> call) {
     InitProducerIdRequestData request = call.getRequest().data();
+    if ((request.producerId() == BatchView.NO_PRODUCER_ID) != (request.producerEpoch() == -1)) {
+      call.sendError(
+          Errors.INVALID_REQUEST.exception(
+              "producerId and producerEpoch must both be -1, or neither"));
+      return;
+    }
     String id = request.transactionalId();
     if (id == null) {
       // The id is random, so an idempotent producer depends on no shard.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -28,9 +29,13 @@ public final class WireClient implements AutoCloseable {
   }
 
   public WireClient(Address address) {
+    this(address, TestCluster.TIMEOUT);
+  }
+
+  public WireClient(Address address, Duration readTimeout) {
     try {
       socket = new Socket(address.host(), address.port());
-      socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+      socket.setSoTimeout((int) readTimeout.toMillis());
       socket.setTcpNoDelay(true);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -44,7 +49,7 @@ public final class WireClient implements AutoCloseable {
     return client;
   }
 
-  static ApiVersionsRequestData createHandshake() {
+  public static ApiVersionsRequestData createHandshake() {
     return new ApiVersionsRequestData()
         .setClientSoftwareName("wire-client")
         .setClientSoftwareVersion("1");
@@ -55,7 +60,7 @@ public final class WireClient implements AutoCloseable {
     return readResponse();
   }
 
-  ApiMessage callApi(ApiMessage request, int version) {
+  public ApiMessage callApi(ApiMessage request, int version) {
     sendRequest(request, version);
     return receiveResponse();
   }
@@ -72,7 +77,7 @@ public final class WireClient implements AutoCloseable {
     sendBytes(createFrame(body));
   }
 
-  static byte[] createFrame(ByteBuffer body) {
+  public static byte[] createFrame(ByteBuffer body) {
     return ByteBuffer.allocate(Integer.BYTES + body.remaining())
         .putInt(body.remaining())
         .put(body)
@@ -88,7 +93,7 @@ public final class WireClient implements AutoCloseable {
     return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove());
   }
 
-  void sendBytes(byte[] bytes) {
+  public void sendBytes(byte[] bytes) {
     try {
       socket.getOutputStream().write(bytes);
     } catch (IOException e) {
@@ -97,13 +102,17 @@ public final class WireClient implements AutoCloseable {
   }
 
   /** Throws {@link UncheckedIOException} with an {@code EOFException} if the broker has closed. */
-  ByteBuffer receiveFrame() {
+  public ByteBuffer receiveFrame() {
     try {
       var input = new DataInputStream(socket.getInputStream());
       return ByteBuffer.wrap(input.readNBytes(input.readInt()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  public void shutDownOutput() throws IOException {
+    socket.shutdownOutput();
   }
 
   @Override
