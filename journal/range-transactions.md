@@ -51,3 +51,27 @@ Every count was exact, and no reader got an aborted record.
 | No transactions | 1.89, 1.17, 0.85, 0.76 s | 2.1 to 2.4 s | 2.1 to 2.2 s |
 | All committed | 1.17, 0.90, 0.91, 0.90 s | 1.7 to 2.0 s | 1.6 to 1.7 s |
 | Every fifth aborted, which needs scans | 1.45, 0.88, 0.89, 0.90 s | 1.5 to 1.6 s | 1.4 to 1.5 s |
+
+## Independent check
+
+A model that had not written the code read it, and added `TransactionHistory` with a simulated and a real workload.
+
+| Bug | Found by | Cause and fix |
+|---|---|---|
+| In a range with rare appends or trims, a transaction held the readers for several times its timeout. | 3 of the first 466 seeds, as a late last stable offset | An idle range restores its table when it opens a segment, and the age in a seal does not advance, so only the active time counted. The leader now keeps the older age. The first guess, a restart of the timeout after a power loss, was wrong: a trace of the ages showed 20 s turn into 4 s. The second, that any read of the shard resets it, gave a test that passed without the fix, which its mutation showed. |
+| After an unclean seal, readers got aborted records whose marker was lost. | Review | A scan took a transaction without a marker for one that continues. Empty batches now mark the transactions that are open there. |
+| After an unclean seal, a version 1 transaction without its `BEGIN` got the outcome of an earlier one. | Review | Its batches name no number. Those that follow a gap and have no marker are now hidden. |
+| After a shard's recovery, a native consumer stalled at the marker that ends a compacted segment. | Review | The rebuild skipped that segment and left the range without a table, so neither a subscription nor a direct read served the marker. |
+
+Asking the register for the outcomes in doubt would hide fewer committed records. It was not built, because a version 1 batch without its `BEGIN` cannot be told from a version 2 batch, and would ask for the wrong number.
+
+Two stalls were not the broker's. With five brokers, the unclean-seal test wipes a majority of two shards, which stops the id's register. The first simulated client reconnected after every error, so it never repeated a batch on the connection that had asked for that.
+
+| Check | Result |
+|---|---|
+| `RandomTransactionTest` | 466 seeds before the fix of the age and 378 after it, with the reconnecting client; no wrong answer |
+| `bin/fault-suite` with transactions, 6 and 9 brokers, 37 rounds of all 17 faults | 3,054 commits, 2,020 aborts, no violation. Once, a librdkafka producer took 30 s to continue beside a paused broker. |
+| The simulated workload across the recovery of one of three shards, 7 seeds | No record was wrong. Two seeds lost group offsets of that shard's topics, as a recovery with data loss may. |
+| 200 committed records among 60,180 aborted ones, with 10 MB of those at the start and at the end, with and without compaction | `seglog consume` of 0.3 and 0.4, kcat and KafkaJS got exactly the 200, and reached the end. With `read_uncommitted`, kcat and KafkaJS got all of the uncompacted topic. |
+
+Not checked: a segment that is unreadable during a shard's recovery and returns; a rebuild that scans a version 1 transaction whose `BEGIN` is trimmed or lost; and hash collisions and epoch rollover under faults.

@@ -33,6 +33,7 @@ final class KafkaRoute {
   private final double disturbanceProbability;
   private @Nullable SimulatedKafkaClient connection;
   private int preferredBrokerId = -1;
+  private int connectedBrokerId;
 
   KafkaRoute(
       SimulatedCluster cluster,
@@ -86,8 +87,12 @@ final class KafkaRoute {
               callback.accept(response);
               return;
             }
-            if (error != Errors.COORDINATOR_LOAD_IN_PROGRESS || sampler.drawBoolean(0.1)) {
-              switchBroker(findLeaderHint(response));
+            // As real clients do, it keeps the connection to a broker that asks for a repetition.
+            int leaderId = findLeaderHint(response);
+            boolean keepsConnection =
+                error == Errors.COORDINATOR_LOAD_IN_PROGRESS || leaderId == connectedBrokerId;
+            if (!keepsConnection || sampler.drawBoolean(0.1)) {
+              switchBroker(leaderId);
             }
             retry.run();
           });
@@ -107,14 +112,13 @@ final class KafkaRoute {
       retry.run();
       return;
     }
-    connection =
-        new SimulatedKafkaClient(
-            cluster,
-            environment,
-            cluster
-                .findBroker(preferredBrokerId)
-                .filter(brokers::contains)
-                .orElseGet(() -> sampler.drawElement(brokers)));
+    SimulatedBroker broker =
+        cluster
+            .findBroker(preferredBrokerId)
+            .filter(brokers::contains)
+            .orElseGet(() -> sampler.drawElement(brokers));
+    connectedBrokerId = broker.getId();
+    connection = new SimulatedKafkaClient(cluster, environment, broker);
     var handshake =
         new ApiVersionsRequestData()
             .setClientSoftwareName(softwareName)

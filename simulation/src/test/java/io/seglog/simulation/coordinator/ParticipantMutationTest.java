@@ -88,7 +88,7 @@ final class ParticipantMutationTest {
             "!aborts.isAborted(batch) &&",
             ""),
         createMutation(
-            RULES + "abortsTimedOutTransactionOfIdleRangeThatRereadsItsState",
+            RULES + "countsIdleTimeOfRangeTowardTimeout",
             "leader/OpenTransaction",
             "restored.inheritAge(transaction);",
             ""),

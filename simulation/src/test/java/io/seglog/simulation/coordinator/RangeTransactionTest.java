@@ -42,9 +42,11 @@ final class RangeTransactionTest {
   private static final long SEED = Long.getLong("simulation.seed", 1);
   private static final String TOPIC = "events";
 
+  /** With fewer than six brokers, the loss of two also stops the shards of a transactional id. */
   private final TransactionCluster cluster =
       new TransactionCluster(
           SEED, 6, Settings.DEFAULTS.withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
+
   private final RangeProbe probe = new RangeProbe(cluster, TOPIC, Map.of());
 
   @Test
@@ -178,18 +180,22 @@ final class RangeTransactionTest {
   }
 
   @Test
-  void abortsTimedOutTransactionOfIdleRangeThatRereadsItsState() {
+  void countsIdleTimeOfRangeTowardTimeout() {
     var idle = new RangeProbe(cluster, "idle", Map.of("segment.ms", "1000"));
     WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
     assertThat(producer.sendValue(idle.topic, "abandoned")).isEqualTo(Errors.NONE);
+    WireProducer other = WireProducer.startProducer(cluster, "other", Protocol.VERSION_2);
 
-    for (int seconds = 0; seconds < 55; seconds += 5) {
-      cluster.shards.runSeconds(5);
+    // Each of these transactions opens a segment, which restores the table from the last seal.
+    for (int seconds = 0; seconds < 50; seconds += 10) {
+      cluster.shards.runSeconds(10);
+      assertThat(other.sendValue(idle.topic, "committed")).isEqualTo(Errors.NONE);
+      assertThat(other.endTransaction(true)).isEqualTo(Errors.NONE);
       assertThat(idle.findEndOffset(Isolation.READ_COMMITTED)).isZero();
     }
-    cluster.shards.runSeconds(17);
+    cluster.shards.runSeconds(22);
 
-    assertThat(idle.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2);
+    assertThat(idle.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(12);
   }
 
   @Test
