@@ -69,8 +69,8 @@ Two stalls were not the broker's. With five brokers, the unclean-seal test wipes
 
 | Check | Result |
 |---|---|
-| `RandomTransactionTest` | 466 seeds before the fix of the age and 378 after it, with the reconnecting client; no wrong answer |
-| `bin/fault-suite` with transactions, 6 and 9 brokers, 37 rounds of all 17 faults | 3,054 commits, 2,020 aborts, no violation. Once, a librdkafka producer took 30 s to continue beside a paused broker. |
+| `RandomTransactionTest` | 466 seeds before the fix of the age and 378 after it with the reconnecting client, and 126 with the corrected one; no wrong answer |
+| `bin/fault-suite` with transactions, 6 and 9 brokers, 44 rounds of all 17 faults | 4,519 commits, 3,039 aborts, no violation. A further run ended before its first fault, at a native search that timed out while the host had a load of 115 on 32 cores. Once, a librdkafka producer took 30 s to continue beside a paused broker. |
 | The simulated workload across the recovery of one of three shards, 7 seeds | No record was wrong. Two seeds lost group offsets of that shard's topics, as a recovery with data loss may. |
 | 200 committed records among 60,180 aborted ones, with 10 MB of those at the start and at the end, with and without compaction | `seglog consume` of 0.3 and 0.4, kcat and KafkaJS got exactly the 200, and reached the end. With `read_uncommitted`, kcat and KafkaJS got all of the uncompacted topic. |
 

@@ -214,7 +214,7 @@ final class RandomProducer extends ProducerRequests {
   }
 
   private void scheduleStep(Runnable step) {
-    cluster.scheduleTask(sampler.drawDuration(0.01, sampler.drawBoolean(0.005) ? 5000 : 20), step);
+    cluster.scheduleTask(sampler.drawDuration(0.01, sampler.drawBoolean(0.005) ? 5000 : 300), step);
   }
 
   private KafkaRoute getRoute(String target) {

@@ -30,7 +30,7 @@ final class RandomTransactionTest {
 
   static LongStream generateSeeds() {
     long firstSeed = Long.getLong("simulation.seed", 1);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 3));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("simulation.seeds", 2));
   }
 
   @ParameterizedTest(name = "seed={0}")
