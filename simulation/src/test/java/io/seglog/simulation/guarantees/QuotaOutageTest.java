@@ -120,7 +120,6 @@ class QuotaOutageTest {
   @ValueSource(ints = {0, 500, 1000, 1500})
   void countsGrowthDuringRecoveriesInDeadShard(int delayMillis) {
     List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
-    List<Integer> deadIds = voterIds.subList(2, 5);
     List<String> deadTopics =
         IntStream.range(0, 40)
             .mapToObj(index -> findTopicName("team." + index + ".", voterIds::equals))
@@ -129,16 +128,17 @@ class QuotaOutageTest {
     int quotaRecordCount = 14 * deadTopics.size() + QUOTA_RECORD_COUNT;
     setQuotas(Map.of("team.", quotaRecordCount));
     deadTopics.forEach(topic -> sendRecords(topic, 14));
-    List<Integer> leaderIds =
-        deadTopics.stream()
-            .map(this::lookUpRoute)
-            .filter(route -> route.getFollowerIdsList().stream().noneMatch(deadIds::contains))
-            .map(Route::getLeaderId)
-            .filter(id -> id != 0 && !deadIds.contains(id))
-            .distinct()
-            .limit(2)
-            .toList();
-    assertThat(leaderIds).hasSize(2);
+    List<Route> routes = deadTopics.stream().map(this::lookUpRoute).toList();
+    // Which majority of the voters spares two leaders and their followers depends on the placement.
+    List<Integer> deadIds =
+        IntStream.range(0, 3)
+            .mapToObj(index -> voterIds.subList(2 - index, 5 - index))
+            .flatMap(
+                ids -> Stream.of(ids, List.of(voterIds.get(0), voterIds.get(1), ids.getLast())))
+            .filter(ids -> findUnaffectedLeaderIds(routes, ids).size() == 2)
+            .findFirst()
+            .orElseThrow();
+    List<Integer> leaderIds = findUnaffectedLeaderIds(routes, deadIds);
     String liveTopic =
         findTopicNameWithQuorum(Stream.concat(deadIds.stream(), leaderIds.stream()).toList());
     deadIds.forEach(id -> getBroker(id).getMachine().cutPower());
@@ -479,6 +479,17 @@ class QuotaOutageTest {
 
   private SimulatedBroker getBroker(int brokerId) {
     return fixture.cluster.findBroker(brokerId).orElseThrow();
+  }
+
+  /** Returns up to two leaders, other than broker 0, of routes without any of {@code deadIds}. */
+  private static List<Integer> findUnaffectedLeaderIds(List<Route> routes, List<Integer> deadIds) {
+    return routes.stream()
+        .filter(route -> route.getFollowerIdsList().stream().noneMatch(deadIds::contains))
+        .map(Route::getLeaderId)
+        .filter(id -> id != 0 && !deadIds.contains(id))
+        .distinct()
+        .limit(2)
+        .toList();
   }
 
   private String findTopicName(String prefix, Predicate<List<Integer>> acceptsVoterIds) {
