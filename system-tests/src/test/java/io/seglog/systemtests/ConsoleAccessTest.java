@@ -75,6 +75,16 @@ class ConsoleAccessTest {
               "seglog_throttle_seconds_total{client_id=\"\",principal=\"payments\",quota=\"write.rate\"}",
               "seglog_group_lag_records{group=\"(other)\"} 3.0")
           .doesNotContain("billing");
+
+      cluster.runCommand("access add deny payments read topic invoices").requireSuccess();
+      cluster.runCommand("access add deny payments describe group billing").requireSuccess();
+      TestCluster.waitUntil(
+          "the stored deny rules hide the records and the group",
+          () ->
+              request.apply("payments", "/api/records?name=invoices").endsWith("status=403")
+                  && !request.apply("payments", "/api/activity").contains("billing"));
+      assertThat(request.apply("payments", "/api/activity")).endsWith("status=200");
+      assertThat(request.apply("payments", "/api/range?name=invoices")).endsWith("status=200");
     }
   }
 }

@@ -128,12 +128,15 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
     return Optional.ofNullable(shardsById.get(shardId)).map(HostedShard::getTopics);
   }
 
-  /** Returns the applied states of the shards that this broker leads, which must not be changed. */
-  public List<ShardState> listLedStates() {
-    return shardsById.values().stream()
-        .filter(HostedShard::isLeader)
-        .map(HostedShard::getState)
-        .toList();
+  /** Returns the applied states of the led shards, by shard id. They must not be changed. */
+  public Map<Integer, ShardState> collectLedStates() {
+    var statesByShardId = new TreeMap<Integer, ShardState>();
+    shardsById.forEach((shardId, shard) -> {
+      if (shard.isLeader()) {
+        statesByShardId.put(shardId, shard.getState());
+      }
+    });
+    return statesByShardId;
   }
 
   /** Returns the heap of the applied state of a shard's local replica, or 0 if there is none. */

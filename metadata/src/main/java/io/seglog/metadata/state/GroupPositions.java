@@ -3,11 +3,10 @@ package io.seglog.metadata.state;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.SegmentPage;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,28 +21,28 @@ public record GroupPositions(
     SegmentPage bounds,
     Map<String, OptionalLong> offsetsByGroup) {
 
-  static List<GroupPositions> listPositions(Topic topic, Map<String, GroupEntry> entriesByGroup) {
-    var positions = new ArrayList<GroupPositions>();
-    for (int index = 0; index < topic.getRangeCount(); index++) {
-      var offsetsByGroup = new TreeMap<String, OptionalLong>();
-      for (Map.Entry<String, GroupEntry> entry : entriesByGroup.entrySet()) {
-        if (entry.getValue().getOffsetCount() > 0) {
-          offsetsByGroup.put(entry.getKey(), entry.getValue().findOffset(index));
-        }
-      }
-      if (offsetsByGroup.isEmpty()) {
-        break;
-      }
-      Range range = topic.getRange(index);
-      positions.add(
-          new GroupPositions(
-              range.isIdle()
-                  ? null
-                  : new SegmentId(topic.getId().getRangeId(index), range.getEpoch()),
-              range.getLeaderId(),
-              range.listPage(ListSegments.getDefaultInstance(), /* limit= */ 0).build(),
-              offsetsByGroup));
+  static Optional<GroupPositions> copyPositions(
+      Topic topic, int rangeIndex, Map<String, GroupEntry> entriesByGroup) {
+    if (rangeIndex >= topic.getRangeCount()) {
+      return Optional.empty();
     }
-    return positions;
+    var offsetsByGroup = new LinkedHashMap<String, OptionalLong>();
+    entriesByGroup.forEach((group, entry) -> {
+      if (entry.getOffsetCount() > 0) {
+        offsetsByGroup.put(group, entry.findOffset(rangeIndex));
+      }
+    });
+    if (offsetsByGroup.isEmpty()) {
+      return Optional.empty();
+    }
+    Range range = topic.getRange(rangeIndex);
+    return Optional.of(
+        new GroupPositions(
+            range.isIdle()
+                ? null
+                : new SegmentId(topic.getId().getRangeId(rangeIndex), range.getEpoch()),
+            range.getLeaderId(),
+            range.listPage(ListSegments.getDefaultInstance(), /* limit= */ 0).build(),
+            offsetsByGroup));
   }
 }

@@ -130,12 +130,12 @@ public final class ShardState {
     return offsets.listTopicIds();
   }
 
-  /** Returns one element per range, or none if the topic is gone or has no committed offset. */
-  public List<GroupPositions> listGroupPositions(TopicId topicId) {
+  /** Returns nothing if the range does not exist, or its topic has no committed offset. */
+  public Optional<GroupPositions> findGroupPositions(TopicId topicId, int rangeIndex) {
     Result<Topic> topic = getTopics().resolveTopic(topicId.toKey());
     return topic.isFailure()
-        ? List.of()
-        : GroupPositions.listPositions(topic.getValue(), offsets.getEntriesByGroup(topicId));
+        ? Optional.empty()
+        : GroupPositions.copyPositions(topic.getValue(), rangeIndex, offsets.getEntriesByGroup(topicId));
   }
 
   /** Returns the transactions with pending offsets for {@code key}, the oldest first. */

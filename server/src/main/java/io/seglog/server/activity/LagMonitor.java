@@ -5,6 +5,7 @@ import io.seglog.protocol.message.LabeledValue;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.metrics.LabeledCounter;
 import io.seglog.server.ControlLoop;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ final class LagMonitor {
   private final ControlLoop control;
   private final Environment environment;
   private final List<Runnable> waiters = new ArrayList<>();
+  private final Map<Integer, Map<String, Long>> lagsByShardId = new HashMap<>();
   private List<LabeledValue> rankedLags = List.of();
   private long unrankedLag;
   private long unmeasuredRangeCount;
@@ -68,14 +70,16 @@ final class LagMonitor {
   }
 
   void addLags(Activity.Builder activity) {
+    Set<Integer> ledShardIds = retainLedShards();
     activity
         .addAllLags(rankedLags.stream().filter(row -> row.getValue() > 0).toList())
         .setUnmeasuredRangeCount(unmeasuredRangeCount)
-        .setMeasuringBrokerCount(measured ? 0 : 1);
+        .setMeasuringBrokerCount(measured && lagsByShardId.keySet().containsAll(ledShardIds) ? 0 : 1);
   }
 
   private Map<List<String>, Long> readSeries() {
     recordRead();
+    retainLedShards();
     var lagsByGroup = new HashMap<List<String>, Long>();
     rankedLags.forEach(row -> lagsByGroup.put(row.getLabelsList(), row.getValue()));
     if (unrankedLag > 0) {
@@ -113,11 +117,33 @@ final class LagMonitor {
   }
 
   private void storeResult(LagPass.Measurement measurement) {
-    rankedLags = Activities.rankRows(measurement.lagsByGroup());
-    unrankedLag =
-        measurement.lagsByGroup().values().stream().mapToLong(Long::longValue).sum()
-            - rankedLags.stream().mapToLong(LabeledValue::getValue).sum();
+    lagsByShardId.clear();
+    lagsByShardId.putAll(measurement.lagsByShardId());
     unmeasuredRangeCount = measurement.unmeasuredRangeCount();
+    rankLags();
+  }
+
+  /**
+   * Removes the lags of the shards that have moved, which their new leaders report too. Returns the
+   * ids of the shards that this broker leads.
+   */
+  private Set<Integer> retainLedShards() {
+    Set<Integer> ledShardIds = control.shardServer().collectLedStates().keySet();
+    if (lagsByShardId.keySet().retainAll(ledShardIds)) {
+      rankLags();
+    }
+    return ledShardIds;
+  }
+
+  private void rankLags() {
+    var lagsByGroup = new HashMap<List<String>, Long>();
+    for (Map<String, Long> shardLags : lagsByShardId.values()) {
+      shardLags.forEach((group, lag) -> lagsByGroup.merge(List.of(group), lag, Long::sum));
+    }
+    rankedLags = Activities.rankRows(lagsByGroup);
+    unrankedLag =
+        lagsByGroup.values().stream().mapToLong(Long::longValue).sum()
+            - rankedLags.stream().mapToLong(LabeledValue::getValue).sum();
   }
 
   private void releaseWaiters() {

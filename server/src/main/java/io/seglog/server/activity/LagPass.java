@@ -37,7 +37,7 @@ final class LagPass {
           CommitOffsetsRequest.parser(),
           CommitOffsetsResponse.parser());
 
-  /** The topics and pairs of group and range that one task of the control loop copies. */
+  /** A task of the control loop ends with the range that reaches this many topics and pairs. */
   private static final int SLICE_SIZE = 2048;
 
   private static final long SLICE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -46,19 +46,23 @@ final class LagPass {
 
   /** {@code callCount} and {@code itemCount} measure the work that the pass took. */
   record Measurement(
-      Map<List<String>, Long> lagsByGroup,
+      Map<Integer, Map<String, Long>> lagsByShardId,
       long unmeasuredRangeCount,
       long callCount,
       long itemCount) {}
 
-  private record ShardTopics(ShardState state, ArrayDeque<TopicId> topicIds) {}
+  private record ShardTopics(ShardState state, ArrayDeque<TopicId> topicIds, Map<String, Long> lagsByGroup) {}
+
+  /** {@code lagsByGroup} holds the sums of the range's shard. */
+  private record PendingRange(GroupPositions positions, Map<String, Long> lagsByGroup) {}
 
   private final ControlLoop control;
   private final EventLoop eventLoop;
   private final ConcurrencyLimiter limiter;
   private final Consumer<Measurement> callback;
   private final ArrayDeque<ShardTopics> remainingShards = new ArrayDeque<>();
-  private final Map<List<String>, Long> lagsByGroup = new HashMap<>();
+  private final Map<Integer, Map<String, Long>> lagsByShardId = new HashMap<>();
+  private int nextRangeIndex;
   private long unmeasuredRangeCount;
   private long callCount;
   private long itemCount;
@@ -68,13 +72,19 @@ final class LagPass {
     this.callback = callback;
     eventLoop = control.environment().eventLoop();
     limiter = new ConcurrencyLimiter(eventLoop, MAX_CONCURRENT_CALL_COUNT);
-    for (ShardState state : control.shardServer().listLedStates()) {
-      remainingShards.add(new ShardTopics(state, new ArrayDeque<>(state.listGroupTopicIds())));
-    }
+    control
+        .shardServer()
+        .collectLedStates()
+        .forEach((shardId, state) -> {
+          var lagsByGroup = new HashMap<String, Long>();
+          lagsByShardId.put(shardId, lagsByGroup);
+          remainingShards.add(
+              new ShardTopics(state, new ArrayDeque<>(state.listGroupTopicIds()), lagsByGroup));
+        });
   }
 
   void measureNextSlice() {
-    var rangesByLeader = new LinkedHashMap<Endpoint, List<GroupPositions>>();
+    var rangesByLeader = new LinkedHashMap<Endpoint, List<PendingRange>>();
     long endCount = itemCount + SLICE_SIZE;
     while (itemCount < endCount && !remainingShards.isEmpty()) {
       ShardTopics shard = remainingShards.element();
@@ -82,13 +92,18 @@ final class LagPass {
         remainingShards.remove();
         continue;
       }
-      itemCount++;
-      for (GroupPositions range : shard.state().listGroupPositions(shard.topicIds().remove())) {
+      GroupPositions range =
+          shard.state().findGroupPositions(shard.topicIds().element(), nextRangeIndex++).orElse(null);
+      if (range == null) {
+        itemCount++;
+        shard.topicIds().remove();
+        nextRangeIndex = 0;
+      } else {
         itemCount += range.offsetsByGroup().size();
-        addRange(range, rangesByLeader);
+        addRange(new PendingRange(range, shard.lagsByGroup()), rangesByLeader);
       }
     }
-    FanOut.<Map.Entry<Endpoint, List<GroupPositions>>, Boolean>collectValues(
+    FanOut.<Map.Entry<Endpoint, List<PendingRange>>, Boolean>collectValues(
         List.copyOf(rangesByLeader.entrySet()),
         (entry, done) ->
             limiter.submitTask(
@@ -96,18 +111,18 @@ final class LagPass {
         _ -> {
           if (remainingShards.isEmpty()) {
             callback.accept(
-                new Measurement(lagsByGroup, unmeasuredRangeCount, callCount, itemCount));
+                new Measurement(lagsByShardId, unmeasuredRangeCount, callCount, itemCount));
           } else {
             eventLoop.schedule(SLICE_PAUSE_NANOS, this::measureNextSlice);
           }
         });
   }
 
-  private void addRange(GroupPositions range, Map<Endpoint, List<GroupPositions>> rangesByLeader) {
-    SegmentId segment = range.activeSegment();
-    Member leader = control.membership().findMember(range.leaderId());
+  private void addRange(PendingRange range, Map<Endpoint, List<PendingRange>> rangesByLeader) {
+    SegmentId segment = range.positions().activeSegment();
+    Member leader = control.membership().findMember(range.positions().leaderId());
     if (segment == null) {
-      addLags(range, range.bounds().getSealedEndOffset());
+      addLags(range, range.positions().bounds().getSealedEndOffset());
     } else if (leader == null || leader.isDead()) {
       addLags(range, -1);
     } else {
@@ -118,11 +133,11 @@ final class LagPass {
     }
   }
 
-  private void askLeader(Endpoint leader, List<GroupPositions> ranges, Consumer<Boolean> done) {
+  private void askLeader(Endpoint leader, List<PendingRange> ranges, Consumer<Boolean> done) {
     callCount++;
     var request = CommitOffsetsRequest.newBuilder();
     ranges.forEach(
-        range -> request.addSegments(Objects.requireNonNull(range.activeSegment()).toKey()));
+        range -> request.addSegments(Objects.requireNonNull(range.positions().activeSegment()).toKey()));
     control
         .rpc()
         .call(
@@ -141,7 +156,8 @@ final class LagPass {
   }
 
   /** If {@code endOffset} is -1, only the sealed segments count. */
-  private void addLags(GroupPositions range, long endOffset) {
+  private void addLags(PendingRange pending, long endOffset) {
+    GroupPositions range = pending.positions();
     if (endOffset < 0) {
       unmeasuredRangeCount++;
     }
@@ -149,8 +165,8 @@ final class LagPass {
     range
         .offsetsByGroup()
         .forEach((group, offset) ->
-            lagsByGroup.merge(
-                List.of(group),
+            pending.lagsByGroup().merge(
+                group,
                 LagReader.countLag(range.bounds(), offset, knownEndOffset),
                 Long::sum));
   }

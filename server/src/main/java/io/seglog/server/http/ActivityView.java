@@ -86,6 +86,8 @@ record ActivityView(
         visible.getAppendLatenciesList(),
         activity.getUnmeasuredRangeCount() > 0
             || activity.getMeasuringBrokerCount() > 0
+            // A broker may have omitted its part of a listed group's lag.
+            || activity.getLagsCount() >= Activities.MAX_ROW_COUNT
             || tables.getMissingShardIdsCount() > 0,
         tables.getMissingBrokerIdsList());
   }

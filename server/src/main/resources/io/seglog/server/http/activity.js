@@ -137,7 +137,7 @@ export function renderCauses(activity, { brokers }) {
         "Lagging groups",
         ["Group", "Records"],
         lags,
-        isLagPartial ? createNote("Some ranges are not measured, so a lag can be greater.") : "",
+        isLagPartial ? createNote("Some ranges or groups are omitted, so a lag can be greater.") : "",
       ),
       activity.showsCluster ? createRanking("Errors", ["Error", "Count"], errors) : "",
     ),
