@@ -35,3 +35,18 @@ On three loaded brokers with one core each, a scrape of 52 kB took 34 to 74 ms, 
 
 - The reflection first used `getDeclaredMethods`. The unit test passed, but DeleteTopics counted no error, because its handler answers with a subclass. The system test found that.
 - The latency plots were first linear. The second that the first appends took after a start then hid all later values.
+
+## Independent test
+
+Three real brokers of 1 GiB on four shared cores had one topic of 4,000 ranges, and 883 groups with one committed offset each: 3.5 million pairs. The times are the slowest `/readyz` in the 20 s after the first scrape, on a busy host.
+
+| Finding | Before | After |
+|---|---|---|
+| A slice ended only between topics, so one task copied all pairs. Slices now end between ranges. | 1.2 s and 1.5 s in two runs | 0.05 s in one run |
+| After a shard's leadership moved, the former leader reported its result until its next pass, here about 9 minutes later. Lags are now kept by shard, and dropped with the leadership. | Two brokers reported each group | One |
+| With over 200 lagging groups, the console presented sums as complete. | No note | A note |
+
+The new leader reports the shard only with its next pass. The pause still grows with the pairs, so a result of that size is up to 9 minutes old.
+
+Latest records were right on empty, trimmed and fully trimmed ranges, with all four codecs, with values of 1 MB and 4 MB, and with 100,000 headers. A group name with quotes, a backslash and a newline was escaped in its label.
+`ConsoleAccessTest` now covers stored deny rules. Only read, not run: records after a completed compaction, and skewed wall clocks, which shift a broker's part of the plots by its skew and drop it beyond 10 minutes.
