@@ -98,7 +98,7 @@ class SlowTeamTest {
 
     TestCluster.waitUntil("the lag is complete", () -> sumSeries(series) == 1234);
     browser.openPage(getUrl(0));
-    browser.waitForText(TEAM + "\t1,234");
+    browser.waitForText(TEAM + "\n\t1,234");
     browser.evaluateScript("causes.querySelector('[data-key=\"Lagging groups\"] button').click()");
     browser.waitForText("Total lag: 1,234.");
 

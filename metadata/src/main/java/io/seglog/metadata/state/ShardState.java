@@ -135,7 +135,8 @@ public final class ShardState {
     Result<Topic> topic = getTopics().resolveTopic(topicId.toKey());
     return topic.isFailure()
         ? Optional.empty()
-        : GroupPositions.copyPositions(topic.getValue(), rangeIndex, offsets.getEntriesByGroup(topicId));
+        : GroupPositions.copyPositions(
+            topic.getValue(), rangeIndex, offsets.getEntriesByGroup(topicId));
   }
 
   /** Returns the transactions with pending offsets for {@code key}, the oldest first. */

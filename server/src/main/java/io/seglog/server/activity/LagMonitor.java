@@ -5,11 +5,11 @@ import io.seglog.protocol.message.LabeledValue;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.metrics.LabeledCounter;
 import io.seglog.server.ControlLoop;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -74,7 +74,8 @@ final class LagMonitor {
     activity
         .addAllLags(rankedLags.stream().filter(row -> row.getValue() > 0).toList())
         .setUnmeasuredRangeCount(unmeasuredRangeCount)
-        .setMeasuringBrokerCount(measured && lagsByShardId.keySet().containsAll(ledShardIds) ? 0 : 1);
+        .setMeasuringBrokerCount(
+            measured && lagsByShardId.keySet().containsAll(ledShardIds) ? 0 : 1);
   }
 
   private Map<List<String>, Long> readSeries() {

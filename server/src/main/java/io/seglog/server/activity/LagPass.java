@@ -51,7 +51,8 @@ final class LagPass {
       long callCount,
       long itemCount) {}
 
-  private record ShardTopics(ShardState state, ArrayDeque<TopicId> topicIds, Map<String, Long> lagsByGroup) {}
+  private record ShardTopics(
+      ShardState state, ArrayDeque<TopicId> topicIds, Map<String, Long> lagsByGroup) {}
 
   /** {@code lagsByGroup} holds the sums of the range's shard. */
   private record PendingRange(GroupPositions positions, Map<String, Long> lagsByGroup) {}
@@ -93,7 +94,10 @@ final class LagPass {
         continue;
       }
       GroupPositions range =
-          shard.state().findGroupPositions(shard.topicIds().element(), nextRangeIndex++).orElse(null);
+          shard
+              .state()
+              .findGroupPositions(shard.topicIds().element(), nextRangeIndex++)
+              .orElse(null);
       if (range == null) {
         itemCount++;
         shard.topicIds().remove();
@@ -136,8 +140,8 @@ final class LagPass {
   private void askLeader(Endpoint leader, List<PendingRange> ranges, Consumer<Boolean> done) {
     callCount++;
     var request = CommitOffsetsRequest.newBuilder();
-    ranges.forEach(
-        range -> request.addSegments(Objects.requireNonNull(range.positions().activeSegment()).toKey()));
+    ranges.forEach(range ->
+        request.addSegments(Objects.requireNonNull(range.positions().activeSegment()).toKey()));
     control
         .rpc()
         .call(
@@ -165,9 +169,9 @@ final class LagPass {
     range
         .offsetsByGroup()
         .forEach((group, offset) ->
-            pending.lagsByGroup().merge(
-                group,
-                LagReader.countLag(range.bounds(), offset, knownEndOffset),
-                Long::sum));
+            pending
+                .lagsByGroup()
+                .merge(
+                    group, LagReader.countLag(range.bounds(), offset, knownEndOffset), Long::sum));
   }
 }
