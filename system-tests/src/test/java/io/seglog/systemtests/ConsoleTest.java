@@ -70,10 +70,13 @@ class ConsoleTest {
             "Broker 2 at",
             "Shard 0 is healthy",
             "clicks: 201 ranges",
-            "0\t-\t-\tActive",
+            "\t-\t-\tActive",
             " leader\n",
             "sealed segments have three copies");
     assertThat(text).doesNotContain("at least");
+    // If the first segment has been sealed, the active one starts at a sealed one's end offset.
+    assertThat(text)
+        .containsPattern("\n0\t-\t-\tActive|\n(\\d)\t-\t-\tActive(?s:.*)\t\\1\t[^\t]+\tSealed");
     openConsole(0, "topic=%3Cimg%3E");
     browser.waitForText("<img>");
     assertThat(browser.evaluateScript("document.querySelector('hr, img')")).isEqualTo("null");
