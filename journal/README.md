@@ -112,6 +112,7 @@ Each file records one decision or check: the problem, the options with their num
 - [What broke at 1,000 brokers](scale.md)
 - [Cold starts, rack loss, stampedes and overload on busy hosts](failures-at-scale.md)
 - [What the fixes of 0.3 cost in speed](cost-of-0.3.md)
+- [The first comparisons of 0.4 with 0.3](cost-of-0.4.md)
 
 ## Checks
 
