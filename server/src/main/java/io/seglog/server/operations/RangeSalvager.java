@@ -5,6 +5,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListSegments;
@@ -17,7 +18,10 @@ import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 
@@ -32,6 +36,8 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
     Consumer<Result<Empty>> callback = call::sendResult;
     var lostSegments = new ArrayDeque<SegmentInfo>();
     var uncleanSegments = new ArrayList<SegmentInfo>();
+    var activeSegments = new ArrayList<SegmentInfo>();
+    var epochsByHolders = new LinkedHashMap<List<Integer>, Integer>();
     Consumer<Result<Empty>> onSealResult =
         result -> {
           // INVALID_REQUEST says that the active segment needs no unclean seal.
@@ -41,6 +47,8 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
           } else if (!uncleanSegments.isEmpty() && result.hasErrorCode(ErrorCode.INVALID_REQUEST)) {
             // A retry can arrive after the salvage that an earlier request started.
             callback.accept(Result.DONE);
+          } else if (result.isSuccess() && activeSegments.isEmpty()) {
+            confirmHolders(range, epochsByHolders.entrySet().iterator(), callback);
           } else {
             callback.accept(result);
           }
@@ -53,6 +61,10 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
             lostSegments.add(segment);
           } else if (segment.getUnclean()) {
             uncleanSegments.add(segment);
+          } else if (!segment.hasEndOffset()) {
+            activeSegments.add(segment);
+          } else if (segment.getSizeBytes() > 0) {
+            epochsByHolders.putIfAbsent(listHolderIds(segment), segment.getEpoch());
           }
         },
         Result.forwardFailure(callback, _ -> sealer.sealRange(call, onSealResult)));
@@ -90,6 +102,58 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
                     callback.accept(Result.DONE);
                   }
                 }));
+  }
+
+  private List<Integer> listHolderIds(SegmentInfo segment) {
+    return segment.getReplicasList().stream()
+        .filter(ReplicaSet.fromSegment(segment)::isComplete)
+        .filter(replica -> !caller.membership().isLost(replica))
+        .map(BrokerIdentity::getBrokerId)
+        .toList();
+  }
+
+  /**
+   * Succeeds if a complete replica of each set answers. This broker may not have learned of a loss
+   * yet, and must not report a range as readable for that reason.
+   */
+  private void confirmHolders(
+      RangeKey range,
+      Iterator<Map.Entry<List<Integer>, Integer>> sets,
+      Consumer<Result<Empty>> callback) {
+    if (!sets.hasNext()) {
+      callback.accept(Result.DONE);
+      return;
+    }
+    Map.Entry<List<Integer>, Integer> set = sets.next();
+    var key = SegmentKey.newBuilder().setRange(range).setEpoch(set.getValue()).build();
+    confirmAnyHolder(
+        key,
+        set.getKey(),
+        Result.forwardFailure(callback, _ -> confirmHolders(range, sets, callback)));
+  }
+
+  /** A salvage request has no effect on a complete replica. */
+  private void confirmAnyHolder(
+      SegmentKey key, List<Integer> holderIds, Consumer<Result<Empty>> callback) {
+    if (holderIds.isEmpty()) {
+      callback.accept(
+          Result.ofFailure(
+              ErrorCode.RANGE_UNAVAILABLE,
+              "no complete replica of the sealed segment with epoch=%d answers; start its brokers, or declare them lost"
+                  .formatted(key.getEpoch())));
+      return;
+    }
+    caller.callBroker(
+        holderIds.getFirst(),
+        SALVAGE_SEALED_SEGMENT,
+        key,
+        result -> {
+          if (result.isSuccess()) {
+            callback.accept(result);
+          } else {
+            confirmAnyHolder(key, holderIds.subList(1, holderIds.size()), callback);
+          }
+        });
   }
 
   private boolean isLost(SegmentInfo segment) {

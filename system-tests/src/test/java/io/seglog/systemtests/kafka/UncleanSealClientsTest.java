@@ -88,6 +88,12 @@ class UncleanSealClientsTest {
     cluster.killBrokers(laggingIds);
     cluster.killBrokers(lostIds);
     cluster.restartBrokers(laggingIds);
+    // A broker that knows of no loss must not report the range as readable.
+    assertThat(
+            cluster
+                .runCommand("topic seal-unclean events --range 0 --accept-data-loss --timeout 3s")
+                .exitStatus())
+        .isNotZero();
     declareBrokersLost(lostIds);
     TestCluster.waitUntil(
         "the range is sealed uncleanly",
