@@ -58,6 +58,11 @@ final class DecommissionScenario implements Scenario {
   }
 
   @Override
+  public String getWorkMetric(FaultPlan plan) {
+    return "repair_replacements";
+  }
+
+  @Override
   public List<Figure> evaluateTimeline(
       FaultPlan plan, Timeline timeline, double baselineP99Millis) {
     return List.of(

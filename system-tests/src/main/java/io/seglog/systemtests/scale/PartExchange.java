@@ -1,6 +1,5 @@
 package io.seglog.systemtests.scale;
 
-import com.google.gson.JsonElement;
 import io.seglog.cli.command.CommandException;
 import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.output.Json;
@@ -25,14 +24,19 @@ import java.util.concurrent.CompletionException;
 final class PartExchange {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
-  private record Message(int round, int partIndex, JsonElement value) {}
+  /** The timeline of a long fault exceeds the size limit of a record. */
+  private static final int MAX_FRAGMENT_LENGTH = 100_000;
+
+  /** A fragment of the JSON text of one value. */
+  private record Message(int round, int partIndex, String fragment, boolean isLast) {}
 
   private final int partIndex;
   private final int partCount;
   private final String topicName;
   private final Producer producer;
   private final io.seglog.client.consumer.Consumer consumer;
-  private final Map<Integer, Map<Integer, JsonElement>> valuesByRound = new HashMap<>();
+  private final Map<Integer, StringBuilder> incompleteValuesByPart = new HashMap<>();
+  private final Map<Integer, Map<Integer, String>> valuesByRound = new HashMap<>();
   private int round;
 
   private PartExchange(SeglogClient client, String topicName, int partIndex, int partCount) {
@@ -68,12 +72,19 @@ final class PartExchange {
 
   /** Blocks until every part has made this call, and returns their values in part order. */
   <T> List<T> exchangeValues(T value, Class<T> type) {
-    var message = new Message(round + 1, partIndex, Json.GSON.toJsonTree(value));
-    producer
-        .send(
-            ProducerRecord.of(
-                topicName, new byte[0], Json.GSON.toJson(message).getBytes(StandardCharsets.UTF_8)))
-        .join();
+    String json = Json.GSON.toJson(value);
+    for (int start = 0; start < json.length(); start += MAX_FRAGMENT_LENGTH) {
+      int end = Math.min(json.length(), start + MAX_FRAGMENT_LENGTH);
+      var message =
+          new Message(round + 1, partIndex, json.substring(start, end), end == json.length());
+      producer
+          .send(
+              ProducerRecord.of(
+                  topicName,
+                  new byte[0],
+                  Json.GSON.toJson(message).getBytes(StandardCharsets.UTF_8)))
+          .join();
+    }
     return receiveValues(type);
   }
 
@@ -94,12 +105,19 @@ final class PartExchange {
     for (ConsumerRecord record : consumer.poll(Duration.ZERO)) {
       Message message =
           Json.GSON.fromJson(new String(record.value(), StandardCharsets.UTF_8), Message.class);
-      getValues(message.round).put(message.partIndex, message.value);
+      StringBuilder json =
+          incompleteValuesByPart
+              .computeIfAbsent(message.partIndex, _ -> new StringBuilder())
+              .append(message.fragment);
+      if (message.isLast) {
+        getValues(message.round).put(message.partIndex, json.toString());
+        incompleteValuesByPart.remove(message.partIndex);
+      }
     }
     return getValues(round).size();
   }
 
-  private Map<Integer, JsonElement> getValues(int valueRound) {
+  private Map<Integer, String> getValues(int valueRound) {
     return valuesByRound.computeIfAbsent(valueRound, _ -> new TreeMap<>());
   }
 }

@@ -44,6 +44,13 @@ interface Scenario {
     return List.of();
   }
 
+  /** Returns the brokers' counter of the work that the fault causes. */
+  default String getWorkMetric(FaultPlan plan) {
+    return plan.brokerIds().stream().anyMatch(plan::silencesBroker)
+        ? "replication_recoveries"
+        : PhaseLog.NO_WORK_METRIC;
+  }
+
   /** Verifies this part's clients, after those of all parts have finished. */
   default void finishPart() {}
 

@@ -45,6 +45,7 @@ final class ScenarioRunner implements AutoCloseable {
   private final Terminal terminal;
   private final Consumer<FaultPlan> faultInjector;
   private final PartExchange exchange;
+  private final PhaseLog phaseLog;
   private final Driver driver;
   private final LoadGenerator generator;
   private final ExecutorService threads =
@@ -52,16 +53,24 @@ final class ScenarioRunner implements AutoCloseable {
   private final List<Figure> allFigures = new ArrayList<>();
 
   /** Creates the topics, subscribes to all ranges at once, and gives each an active segment. */
-  ScenarioRunner(ScenarioContext context, Terminal terminal, Consumer<FaultPlan> faultInjector) {
+  ScenarioRunner(ScenarioContext context, Terminal terminal, Consumer<FaultPlan> faultInjector)
+      throws IOException {
     this.context = context;
     this.terminal = terminal;
     this.faultInjector = faultInjector;
     options = context.options;
     exchange = PartExchange.openForLoadParts(context.client, context.topics);
+    phaseLog = new PhaseLog(options.outputDirectory);
     driver = new TimelineDriver(createDriver(), context);
-    runSetupStep("Created the topics", () -> TopicSetup.createTopics(driver, context.topics));
+    runSetupStep(
+        "Created the topics",
+        "shard_commands",
+        () -> TopicSetup.createTopics(driver, context.topics));
     generator = new LoadGenerator(driver, context.topics, context.config.timeout(), List::of);
-    runSetupStep("Wrote and read a record in every range", generator::fillRanges);
+    runSetupStep(
+        "Wrote and read a record in every range",
+        "replication_opened_segments",
+        generator::fillRanges);
   }
 
   void runScenario(String name, Scenario scenario, Duration faultDuration, long recordsPerSecond)
@@ -86,8 +95,11 @@ final class ScenarioRunner implements AutoCloseable {
     exchange
         .exchangeValues(timeline.encodeBuckets(), Timeline.Bucket[].class)
         .forEach(mergedTimeline::addBuckets);
+    String partStalls = summarizeParts(timeline.getStallMillis(Series.APPEND) / 1000);
     scenario.finishPart();
     if (context.isCoordinator()) {
+      terminal.printMessage("Longest append: " + partStalls);
+      logPhases(name, plan, scenario.getWorkMetric(plan));
       reportScenario(name, scenario, plan, mergedTimeline, observations);
       writeTimeline(name, plan, mergedTimeline, recordsPerSecond);
     }
@@ -96,7 +108,7 @@ final class ScenarioRunner implements AutoCloseable {
   /** Verifies the records and histories of all parts, and returns every figure of the run. */
   List<Figure> finishRun() throws IOException {
     if (!options.rereadSkipped) {
-      runSetupStep("Read every range again", generator::rereadTopics);
+      runSetupStep("Read every range again", "shard_reads", generator::rereadTopics);
     }
     List<PartResult> results =
         exchange.exchangeValues(
@@ -152,13 +164,45 @@ final class ScenarioRunner implements AutoCloseable {
         options.kafkaProperties);
   }
 
-  private void runSetupStep(String description, Runnable step) {
+  private void runSetupStep(String description, String workMetric, Runnable step)
+      throws IOException {
     exchange.waitForParts();
-    long startNanos = System.nanoTime();
+    long startEpochMillis = System.currentTimeMillis();
     step.run();
-    exchange.waitForParts();
-    terminal.printMessage(
-        "%s in %.1f s".formatted(description, (System.nanoTime() - startNanos) / 1e9));
+    String durations = summarizeParts((System.currentTimeMillis() - startEpochMillis) / 1000.0);
+    terminal.printMessage(description + " in " + durations);
+    if (context.isCoordinator()) {
+      phaseLog.addPhase(description, startEpochMillis, System.currentTimeMillis(), workMetric);
+    }
+  }
+
+  /** Waits for the {@code seconds} of all parts, and formats their distribution. */
+  private String summarizeParts(double seconds) {
+    // JSON has no NaN, which is the stall of a part that is cut off.
+    List<Double> values =
+        exchange.exchangeValues(String.valueOf(seconds), String.class).stream()
+            .map(Double::valueOf)
+            .filter(value -> !value.isNaN())
+            .sorted()
+            .toList();
+    return values.size() <= 1
+        ? "%.1f s".formatted(seconds)
+        : "%.1f s (half of the parts: %.1f s, 90%%: %.1f s)"
+            .formatted(
+                values.getLast(),
+                values.get(Math.ceilDiv(values.size(), 2) - 1),
+                values.get(Math.ceilDiv(9 * values.size(), 10) - 1));
+  }
+
+  private void logPhases(String name, FaultPlan plan, String workMetric) throws IOException {
+    phaseLog.addPhase(name, plan.startEpochMillis(), plan.endEpochMillis(), workMetric);
+    if (plan.brokerIds().stream().anyMatch(plan::silencesBroker)) {
+      phaseLog.addPhase(
+          "after " + name,
+          plan.endEpochMillis(),
+          plan.endEpochMillis() + options.baseline.toMillis(),
+          PhaseLog.NO_WORK_METRIC);
+    }
   }
 
   /** Returns the coordinator's plan on every part. */
