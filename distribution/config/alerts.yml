@@ -39,7 +39,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $value }} ranges on {{ $labels.instance }} wait for a replica."}
       - alert: SeglogUnderReplicated
-        expr: sum(rate(seglog_repair_degraded_sets_total[2m])) > 0.2
+        expr: sum(seglog_repair_degraded_sets) > 0
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "Sealed segments have fewer than three copies."}

@@ -8,6 +8,7 @@ import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.query.LagReader;
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
@@ -229,9 +230,7 @@ public final class GroupService {
     listingLimiter.submitTask(
         done ->
             FanOut.collectValues(
-                locator.membership().listMembers().stream()
-                    .filter(member -> !member.isDead())
-                    .toList(),
+                locator.membership().getView(MemberViews.LIVE),
                 this::listGroupsOfBroker,
                 (List<GroupListing> listings) ->
                     new GroupLister(shards).addStoredGroups(listings, done)),

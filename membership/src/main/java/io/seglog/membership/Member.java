@@ -37,7 +37,7 @@ public record Member(
         && first.getReplicasAudited() == second.getReplicasAudited();
   }
 
-  boolean differsOnlyInSuspicion(Member other) {
+  public boolean differsOnlyInSuspicion(Member other) {
     return identity.equals(other.identity)
         && isDead() == other.isDead()
         && state == other.state

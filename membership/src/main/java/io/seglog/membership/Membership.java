@@ -4,7 +4,6 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.runtime.EventLoop;
-import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,8 +36,24 @@ public interface Membership {
     return member != null && member.load().getUnconnectable();
   }
 
-  /** Returns an immutable list in broker id order, including the local and the dead members. */
+  /**
+   * Returns an immutable list in broker id order, including the local and the dead members. It may
+   * copy the table, so a request should use {@link #getView} instead.
+   */
   List<Member> listMembers();
+
+  default int getMemberCount() {
+    return listMembers().size();
+  }
+
+  default <T> T getView(MemberView<T> view) {
+    return view.computation().apply(this);
+  }
+
+  /** Returns whether most of the members that are not lost are not dead. */
+  default boolean hasLiveMajority() {
+    return 2 * getView(MemberViews.LIVE).size() > getView(MemberViews.CURRENT).size();
+  }
 
   /**
    * Returns whether the storage id of {@code broker} is excluded for good, because an operator
@@ -70,15 +85,7 @@ public interface Membership {
    * when brokers have no CPU time to spare.
    */
   default void addConfirmedChangeListener(EventLoop eventLoop, Runnable listener) {
-    var membersById = new HashMap<Integer, Member>();
-    addListener(
-        eventLoop,
-        member -> {
-          Member previous = membersById.put(member.getBrokerId(), member);
-          if (previous == null || member.isDead() || !member.differsOnlyInSuspicion(previous)) {
-            listener.run();
-          }
-        });
+    addListener(eventLoop, _ -> listener.run());
   }
 
   /**

@@ -2,26 +2,37 @@ package io.seglog.membership;
 
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.BrokerState;
+import java.util.List;
 
 /** Assigns keys to brokers by rendezvous hashing. A key's hash must have mixed bits. */
 public final class Rendezvous {
+  /** A stopping, draining or degraded broker is a candidate only if all live brokers are such. */
+  private record Candidates(RendezvousSet members, boolean areActive) {}
+
+  private static final MemberView<Candidates> CANDIDATES =
+      new MemberView<>(MemberView.Scope.CONFIRMED_STATUS, Rendezvous::findCandidates);
+
   private Rendezvous() {}
 
   /** Returns the live broker with the highest score for {@code keyHash}, or else the local one. */
   public static Member selectCoordinator(Membership membership, long keyHash) {
-    Member coordinator = membership.getLocalMember();
-    long highestScore = Long.MIN_VALUE;
-    for (Member member : membership.listMembers()) {
-      // A stopping, draining or degraded broker has a negative score, so it wins only if all are.
-      long score =
-          computeScore(keyHash, member)
-              * (member.state() == BrokerState.ACTIVE && !member.isDegraded() ? 1 : -1);
-      if (!member.isDead() && score > highestScore) {
-        coordinator = member;
-        highestScore = score;
-      }
-    }
-    return coordinator;
+    Candidates candidates = membership.getView(CANDIDATES);
+    long sign = candidates.areActive() ? 1 : -1;
+    return candidates.members().selectMember(keyHash, score -> sign * (score >>> 1));
+  }
+
+  private static Candidates findCandidates(Membership membership) {
+    List<Member> liveMembers = membership.getView(MemberViews.LIVE);
+    List<Member> activeMembers =
+        liveMembers.stream()
+            .filter(member -> member.state() == BrokerState.ACTIVE && !member.isDegraded())
+            .toList();
+    return activeMembers.isEmpty()
+        ? new Candidates(
+            new RendezvousSet(
+                liveMembers.isEmpty() ? List.of(membership.getLocalMember()) : liveMembers),
+            /* areActive= */ false)
+        : new Candidates(new RendezvousSet(activeMembers), /* areActive= */ true);
   }
 
   /** Returns a score of at least 0, which does not depend on the state of {@code member}. */

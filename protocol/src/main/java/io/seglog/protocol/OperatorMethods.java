@@ -6,6 +6,7 @@ import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ChangeAccessRequest;
 import io.seglog.protocol.message.ChangeAccessResponse;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterHealthRequest;
 import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.DescribeAccessRequest;
 import io.seglog.protocol.message.Empty;
@@ -21,8 +22,9 @@ import io.seglog.protocol.message.UsageRequest;
 /** The methods that inspect and manage a cluster. The control loop of any broker serves them. */
 public final class OperatorMethods {
   /** Asks every shard, so it costs more than {@link ClientMethods#DESCRIBE_CLUSTER}. */
-  public static final RpcMethod<Empty, ClusterHealth> GET_CLUSTER_HEALTH =
-      new RpcMethod<>(MessageType.GET_CLUSTER_HEALTH, Empty.parser(), ClusterHealth.parser());
+  public static final RpcMethod<ClusterHealthRequest, ClusterHealth> GET_CLUSTER_HEALTH =
+      new RpcMethod<>(
+          MessageType.GET_CLUSTER_HEALTH, ClusterHealthRequest.parser(), ClusterHealth.parser());
 
   /** Forwarded to the broker that the request names. */
   public static final RpcMethod<BrokerStatusRequest, BrokerStatus> GET_BROKER_STATUS =

@@ -111,25 +111,27 @@ final class Quarantine {
   private static void deleteWhenUnneeded(
       BrokerContext context, ControlLoop control, String directory, int retryCount) {
     new ClusterHealthService(control)
-        .getHealth(result -> {
-          if (result.isSuccess() && hasAllSegments(result.getValue())) {
-            deleteDirectory(context, directory);
-            return;
-          }
-          if (retryCount == WARNING_RETRY_COUNT) {
-            LOG.warn(
-                "Keeping {}/{} until every segment has a copy elsewhere; see: seglog cluster"
-                    + " status",
-                context.disk(),
-                directory);
-          }
-          control
-              .environment()
-              .eventLoop()
-              .schedule(
-                  HEALTH_BACKOFF.computeDelayNanos(retryCount, control.environment().random()),
-                  () -> deleteWhenUnneeded(context, control, directory, retryCount + 1));
-        });
+        .getHealth(
+            List.of(),
+            result -> {
+              if (result.isSuccess() && hasAllSegments(result.getValue())) {
+                deleteDirectory(context, directory);
+                return;
+              }
+              if (retryCount == WARNING_RETRY_COUNT) {
+                LOG.warn(
+                    "Keeping {}/{} until every segment has a copy elsewhere; see: seglog cluster"
+                        + " status",
+                    context.disk(),
+                    directory);
+              }
+              control
+                  .environment()
+                  .eventLoop()
+                  .schedule(
+                      HEALTH_BACKOFF.computeDelayNanos(retryCount, control.environment().random()),
+                      () -> deleteWhenUnneeded(context, control, directory, retryCount + 1));
+            });
   }
 
   private static boolean hasAllSegments(ClusterHealth health) {

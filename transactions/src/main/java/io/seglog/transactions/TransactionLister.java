@@ -3,6 +3,7 @@ package io.seglog.transactions;
 import static java.util.stream.Collectors.toSet;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
@@ -104,7 +105,7 @@ public final class TransactionLister {
     clusterListings.submitTask(
         done ->
             this.<Member, TransactionListing>collectValues(
-                membership.listMembers().stream().filter(member -> !member.isDead()).toList(),
+                membership.getView(MemberViews.LIVE),
                 (broker, brokerDone) -> listTransactionsOfBroker(broker, request, brokerDone),
                 listings ->
                     done.accept(

@@ -129,7 +129,13 @@ public final class Admin {
 
   /** Asks every shard what is unavailable or under-replicated, and which brokers must not stop. */
   public CompletableFuture<ClusterHealth> getClusterHealth() {
-    return loop.submitOperation(callback -> getCore().getClusterHealth(callback));
+    return getClusterHealth(List.of());
+  }
+
+  /** Also returns the segment counts and storage ids of {@code detailedBrokerIds}. */
+  public CompletableFuture<ClusterHealth> getClusterHealth(List<Integer> detailedBrokerIds) {
+    List<Integer> brokerIds = List.copyOf(detailedBrokerIds);
+    return loop.submitOperation(callback -> getCore().getClusterHealth(brokerIds, callback));
   }
 
   /**

@@ -16,10 +16,12 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AccessChange;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.BrokerSelection;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ChangeAccessRequest;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterHealthRequest;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.ConfigEntry;
@@ -317,8 +319,19 @@ public final class AdminCore {
   }
 
   public void getClusterHealth(Consumer<Result<ClusterHealth>> callback) {
+    getClusterHealth(List.of(), callback);
+  }
+
+  /** The result has the segment counts and storage ids of {@code detailedBrokerIds}. */
+  public void getClusterHealth(
+      List<Integer> detailedBrokerIds, Consumer<Result<ClusterHealth>> callback) {
     control.call(
-        OperatorMethods.GET_CLUSTER_HEALTH, Empty.getDefaultInstance(), timeoutNanos, callback);
+        OperatorMethods.GET_CLUSTER_HEALTH,
+        ClusterHealthRequest.newBuilder()
+            .setDetailedBrokers(BrokerSelection.newBuilder().addAllBrokerIds(detailedBrokerIds))
+            .build(),
+        timeoutNanos,
+        callback);
   }
 
   public void getBrokerStatus(int brokerId, Consumer<Result<BrokerStatus>> callback) {

@@ -2,6 +2,7 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.store.GroupShards;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
@@ -69,8 +70,7 @@ record CoordinatorContext(
         shards.environment().eventLoop(),
         () -> {
           brokerChangeNanos.set(clock.getNanoTime());
-          groupShards.recordLiveBrokers(
-              () -> membership.listMembers().stream().filter(member -> !member.isDead()).count());
+          groupShards.recordLiveBrokers(() -> membership.getView(MemberViews.LIVE).size());
         });
     return new CoordinatorContext(
         shards,

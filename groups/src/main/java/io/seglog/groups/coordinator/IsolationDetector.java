@@ -1,6 +1,7 @@
 package io.seglog.groups.coordinator;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.message.ShardInfo;
@@ -64,10 +65,9 @@ public final class IsolationDetector {
   }
 
   private boolean hasLiveMajority() {
-    return membership.listMembers().stream().filter(this::isLive).count()
-        > membership.listMembers().stream()
-            .filter(member -> !isLive(member) && !membership.isLost(member.identity()))
-            .count();
+    return membership.areAllPeersSilent()
+        ? membership.getView(MemberViews.CURRENT).size() == 1
+        : membership.hasLiveMajority();
   }
 
   private boolean hasLiveQuorum(ShardInfo shard) {

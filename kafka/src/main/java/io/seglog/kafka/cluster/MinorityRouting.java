@@ -3,7 +3,7 @@ package io.seglog.kafka.cluster;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.membership.Member;
-import io.seglog.membership.Membership;
+import io.seglog.membership.MemberViews;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.Collection;
@@ -22,15 +22,11 @@ public record MinorityRouting(AdapterContext context) {
 
   /** Returns the members that are alive or may return. */
   public List<Member> listCurrentMembers() {
-    Membership membership = context.getMembership();
-    return membership.listMembers().stream()
-        .filter(member -> !member.isDead() || !membership.isLost(member.identity()))
-        .toList();
+    return context.getMembership().getView(MemberViews.CURRENT);
   }
 
   public boolean hasLiveMajority() {
-    List<Member> members = listCurrentMembers();
-    return 2 * members.stream().filter(member -> !member.isDead()).count() > members.size();
+    return context.getMembership().hasLiveMajority();
   }
 
   /**

@@ -2,7 +2,9 @@ package io.seglog.kafka.gateway;
 
 import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Membership;
+import io.seglog.membership.RendezvousSet;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.BrokerState;
@@ -10,6 +12,9 @@ import io.seglog.protocol.message.Liveness;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Selects a client's gateway by rendezvous hashing. A client asks any broker, so the choice depends
@@ -18,8 +23,28 @@ import java.util.List;
  */
 public record GatewaySelector(
     Membership membership, ClientNetwork network, String clientHost, String clientId) {
+  private static final MemberView<Map<ClientNetwork, Candidates>> CANDIDATES_BY_NETWORK =
+      new MemberView<>(MemberView.Scope.LIVENESS, _ -> new ConcurrentHashMap<>());
+
+  /** The members that are greatest in {@code fitnessOrder}. */
+  record Candidates(RendezvousSet members, Comparator<Member> fitnessOrder) {
+    static Candidates findFittest(List<Member> members) {
+      Comparator<Member> order = createFitnessOrder(members);
+      Member fittest = Collections.max(members, order);
+      return new Candidates(
+          new RendezvousSet(
+              members.stream().filter(member -> order.compare(member, fittest) == 0).toList()),
+          order);
+    }
+
+    Member selectGateway(String clientHost, String clientId) {
+      long clientHash = Hashes.mixBits(TopicNames.hashName(clientHost + ' ' + clientId));
+      return members.selectMember(clientHash, LongUnaryOperator.identity());
+    }
+  }
+
   public Member selectGateway() {
-    return selectGateway(listCandidates(), clientHost, clientId);
+    return getCandidates().selectGateway(clientHost, clientId);
   }
 
   /**
@@ -31,20 +56,14 @@ public record GatewaySelector(
     return (localMember.state() != BrokerState.ACTIVE
             || localMember.isDegraded()
             || localMember.load().getHasCutLink())
-        && createFitnessOrder(listCandidates()).compare(selectGateway(), localMember) > 0;
+        && getCandidates().fitnessOrder().compare(selectGateway(), localMember) > 0;
   }
 
-  private List<Member> listCandidates() {
-    return network.filterMembers(membership.listMembers());
-  }
-
-  static Member selectGateway(List<Member> members, String clientHost, String clientId) {
-    long clientHash = Hashes.mixBits(TopicNames.hashName(clientHost + ' ' + clientId));
-    return Collections.max(
-        members,
-        createFitnessOrder(members)
-            .thenComparingLong(
-                member -> Hashes.computeRendezvousScore(clientHash, member.getBrokerId())));
+  private Candidates getCandidates() {
+    return membership
+        .getView(CANDIDATES_BY_NETWORK)
+        .computeIfAbsent(
+            network, _ -> Candidates.findFittest(network.filterMembers(membership.listMembers())));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.seglog.kafka.metadata;
 import io.seglog.groups.coordinator.KnownTopics;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.runtime.EventLoop;
@@ -67,7 +68,7 @@ record CoordinatorListing(AdapterContext context) {
   private void collectTopics(ListTopics request, BiConsumer<List<TopicSummary>, Boolean> callback) {
     var topics = new ArrayList<TopicSummary>();
     FanOut.<Member, Boolean>collectValues(
-        context.getMembership().listMembers().stream().filter(member -> !member.isDead()).toList(),
+        context.getMembership().getView(MemberViews.LIVE),
         (broker, done) -> requestPage(broker, request, topics, done),
         answers -> callback.accept(mergeTopics(topics), !answers.contains(false)));
   }

@@ -54,23 +54,23 @@ final class ListingWriter {
     return mayDescribeTopic.or(CatalogScan::isUnavailableShard);
   }
 
-  /** {@code response} has all fields but the topics. */
-  void sendResponse(MetadataResponseData response, Runnable callback) {
+  /** {@code response} has all fields but the brokers and the topics. */
+  void sendResponse(MetadataResponseData response, BrokerArray brokers, Runnable callback) {
     addChunks(
         0,
         () -> {
-          addEnvelope(response);
+          addEnvelope(response, brokers);
           call.sendFrame(frame);
           callback.run();
         });
   }
 
   /** Sends a listing that was made for this call, without a filter or a pause. */
-  void sendAllEntries(MetadataResponseData response) {
+  void sendAllEntries(MetadataResponseData response, BrokerArray brokers) {
     for (int chunkIndex = 0; chunkIndex < listing.getChunkCount(); chunkIndex++) {
       addEntries(listing.selectEntries(chunkIndex, null, operations));
     }
-    addEnvelope(response);
+    addEnvelope(response, brokers);
     call.sendFrame(frame);
   }
 
@@ -90,7 +90,7 @@ final class ListingWriter {
     context.getEventLoop().schedule(delayNanos, () -> addChunks(chunkIndex + 1, callback));
   }
 
-  private void addEnvelope(MetadataResponseData response) {
+  private void addEnvelope(MetadataResponseData response, BrokerArray brokers) {
     new AuthorizedOperations(call.getConnection().getAuthorizer())
         .addToResponse(call.getRequest().data(), response);
     ResponseHeader header = call.getHeader().toResponseHeader();
@@ -98,14 +98,20 @@ final class ListingWriter {
         Unpooled.wrappedBuffer(
             RequestUtils.serialize(
                 header.data(), header.headerVersion(), response, call.getVersion()));
-    int emptyArrayBytes = encodeArrayLength(0).remaining();
-    frame.addComponent(
-        true,
-        0,
+    short version = call.getVersion();
+    int emptyArrayBytes = encodeArrayLength(0, version).remaining();
+    int throttleTimeBytes = version >= 3 ? Integer.BYTES : 0;
+    ByteBuf brokerBytes = brokers.wrapBytes();
+    ByteBuf start =
         call.getConnection()
-            .allocateFrame(envelope.readableBytes())
-            .writeBytes(envelope, envelope.readableBytes() - getTrailerBytes() - emptyArrayBytes)
-            .writeBytes(encodeArrayLength(topicCount)));
+            .allocateFrame(envelope.readableBytes() + brokerBytes.readableBytes() + Integer.BYTES)
+            .writeBytes(envelope, header.size() + throttleTimeBytes)
+            .writeBytes(brokerBytes);
+    envelope.skipBytes(emptyArrayBytes);
+    start
+        .writeBytes(envelope, envelope.readableBytes() - getTrailerBytes() - emptyArrayBytes)
+        .writeBytes(encodeArrayLength(topicCount, version));
+    frame.addComponent(true, 0, start);
     frame.addComponent(
         true,
         context
@@ -115,12 +121,12 @@ final class ListingWriter {
             .writeBytes(envelope.skipBytes(emptyArrayBytes)));
   }
 
-  private ByteBuffer encodeArrayLength(int topicCount) {
+  static ByteBuffer encodeArrayLength(int elementCount, short version) {
     ByteBuffer length = ByteBuffer.allocate(Integer.BYTES + 1);
-    if (call.getVersion() >= EncodedListing.FIRST_FLEXIBLE_VERSION) {
-      new ByteBufferAccessor(length).writeUnsignedVarint(topicCount + 1);
+    if (version >= EncodedListing.FIRST_FLEXIBLE_VERSION) {
+      new ByteBufferAccessor(length).writeUnsignedVarint(elementCount + 1);
     } else {
-      length.putInt(topicCount);
+      length.putInt(elementCount);
     }
     return length.flip();
   }

@@ -1,6 +1,7 @@
 package io.seglog.kafka.metadata;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.BrokerState;
@@ -23,9 +24,14 @@ final class ReplicaLister {
   private static final Comparator<Member> AVAILABILITY_ORDER =
       Comparator.comparing(Member::mayAcceptSegments).thenComparing(member -> !member.isDead());
 
+  private static final MemberView<Collection<Member>> SUBSTITUTES =
+      new MemberView<>(MemberView.Scope.CONFIRMED_STATUS, ReplicaLister::listSubstitutes);
+  private static final MemberView<List<Member>> ELIGIBLE_FOLLOWERS =
+      new MemberView<>(
+          MemberView.Scope.CONFIRMED_STATUS,
+          table -> table.listMembers().stream().filter(Member::mayAcceptSegments).toList());
+
   private final Membership membership;
-  private List<Member> cachedMembers = List.of();
-  private Collection<Member> cachedSubstitutes = List.of();
 
   ReplicaLister(Membership membership) {
     this.membership = membership;
@@ -63,7 +69,7 @@ final class ReplicaLister {
         datacenters.add(member.info().getDatacenter());
       }
     }
-    for (Member substitute : listSubstitutes()) {
+    for (Member substitute : membership.getView(SUBSTITUTES)) {
       if (datacenters.size() < REPLICA_COUNT
           && datacenters.add(substitute.info().getDatacenter())
           && !replicaIds.contains(substitute.getBrokerId())) {
@@ -73,37 +79,31 @@ final class ReplicaLister {
   }
 
   private void addEligibleFollowers(int leaderId, List<Integer> replicaIds) {
-    List<Member> members = membership.listMembers();
+    List<Member> members = membership.getView(ELIGIBLE_FOLLOWERS);
     int firstIndex =
         Searches.findFirstIndex(
             members.size(), index -> members.get(index).getBrokerId() > leaderId);
     for (int step = 0; step < members.size() && replicaIds.size() < REPLICA_COUNT; step++) {
       Member member = members.get((firstIndex + step) % members.size());
-      if (member.mayAcceptSegments() && !replicaIds.contains(member.getBrokerId())) {
+      if (!replicaIds.contains(member.getBrokerId())) {
         replicaIds.add(member.getBrokerId());
       }
     }
   }
 
   /** Returns the most available broker of each data center. */
-  @SuppressWarnings("ReferenceEquality") // The member table replaces its list at each change.
-  private Collection<Member> listSubstitutes() {
-    List<Member> members = membership.listMembers();
-    if (members != cachedMembers) {
-      var substitutesByDatacenter = new TreeMap<String, Member>();
-      for (Member member : members) {
-        if (!isRemoved(member)) {
-          substitutesByDatacenter.merge(
-              member.info().getDatacenter(), member, BinaryOperator.maxBy(AVAILABILITY_ORDER));
-        }
+  private static Collection<Member> listSubstitutes(Membership membership) {
+    var substitutesByDatacenter = new TreeMap<String, Member>();
+    for (Member member : membership.listMembers()) {
+      if (!isRemoved(membership, member)) {
+        substitutesByDatacenter.merge(
+            member.info().getDatacenter(), member, BinaryOperator.maxBy(AVAILABILITY_ORDER));
       }
-      cachedMembers = members;
-      cachedSubstitutes = substitutesByDatacenter.values();
     }
-    return cachedSubstitutes;
+    return substitutesByDatacenter.values();
   }
 
-  private boolean isRemoved(Member member) {
+  private static boolean isRemoved(Membership membership, Member member) {
     return member.isDead()
         && (member.state() == BrokerState.DECOMMISSIONING || membership.isLost(member.identity()));
   }

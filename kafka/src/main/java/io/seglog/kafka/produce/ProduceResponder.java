@@ -265,8 +265,7 @@ final class ProduceResponder {
    * on each broker as on this connection.
    */
   private boolean canAffordLeaderHints() {
-    return trackerCount * context.getMembership().listMembers().size()
-        <= MAX_HINTED_PARTITION_COUNT;
+    return trackerCount * context.getMembership().getMemberCount() <= MAX_HINTED_PARTITION_COUNT;
   }
 
   /** A client has five requests in flight at most, so paced responses pace its requests too. */

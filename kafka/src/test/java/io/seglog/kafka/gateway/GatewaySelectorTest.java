@@ -48,11 +48,12 @@ class GatewaySelectorTest {
     for (String condition : conditions.split(" ", -1)) {
       members.add(TestMembers.createMember(members.size(), condition));
     }
+    var candidates = GatewaySelector.Candidates.findFittest(members);
     return IntStream.range(0, CLIENT_COUNT)
         .mapToObj(index ->
             index % 2 == 0
-                ? GatewaySelector.selectGateway(members, "host-" + index, "kafkajs")
-                : GatewaySelector.selectGateway(members, "host", "client-" + index))
+                ? candidates.selectGateway("host-" + index, "kafkajs")
+                : candidates.selectGateway("host", "client-" + index))
         .map(Member::getBrokerId)
         .toList();
   }

@@ -1,5 +1,6 @@
 package io.seglog.membership.placement;
 
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.message.BrokerInfo;
 import java.util.Collection;
@@ -20,6 +21,11 @@ import java.util.stream.Stream;
 public final class FailureDomains {
   /** With fewer domains, one of them holds a majority of any replica set. */
   private static final int MIN_DOMAIN_COUNT = 3;
+
+  private static final MemberView<FailureDomains> VIEW =
+      new MemberView<>(
+          MemberView.Scope.TOPOLOGY,
+          membership -> new FailureDomains(Topology.listBrokers(membership)));
 
   /** Which replicas of an active segment share a domain, in order of increasing risk. */
   public enum Colocation {
@@ -46,9 +52,9 @@ public final class FailureDomains {
     brokerCountsByDomain = countByDomain(domainsByBrokerId.keySet());
   }
 
-  /** Returns the domains of the members that are not lost, in time linear in their number. */
+  /** Returns the domains of the members that are not lost. */
   public static FailureDomains of(Membership membership) {
-    return new FailureDomains(Topology.listBrokers(membership));
+    return membership.getView(VIEW);
   }
 
   /** Returns a name such as {@code data center dc0}. An unknown broker is its own domain. */

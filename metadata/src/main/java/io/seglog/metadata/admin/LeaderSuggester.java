@@ -1,6 +1,7 @@
 package io.seglog.metadata.admin;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.OperationValidator;
@@ -73,10 +74,10 @@ public final class LeaderSuggester {
 
   /** In a small cluster, only a client that has a data center of its own to prefer gets runs. */
   private boolean usesRuns() {
-    List<Member> members = membership.listMembers();
-    if (members.size() >= MIN_BROKER_COUNT) {
+    if (membership.getMemberCount() >= MIN_BROKER_COUNT) {
       return true;
     }
+    List<Member> members = membership.listMembers();
     long nearbyCount =
         members.stream().filter(member -> member.info().getDatacenter().equals(datacenter)).count();
     return nearbyCount >= TopicRun.MIN_LEADER_COUNT && 3 * nearbyCount <= members.size();
@@ -149,7 +150,7 @@ public final class LeaderSuggester {
   }
 
   private List<Member> listCandidates() {
-    List<Member> usable = membership.listMembers().stream().filter(Member::acceptsLoad).toList();
+    List<Member> usable = membership.getView(MemberViews.ACCEPTING_LOAD);
     return usable.isEmpty() ? membership.listMembers() : usable;
   }
 }

@@ -1,6 +1,7 @@
 package io.seglog.metadata.admin;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MessageType;
@@ -88,8 +89,7 @@ final class RunSequencer {
     }
     ToIntFunction<Member> getWeight =
         member -> weightsByBroker.getOrDefault(member.getBrokerId(), 0);
-    List<Member> candidates =
-        membership.listMembers().stream().filter(Member::acceptsLoad).toList();
+    List<Member> candidates = membership.getView(MemberViews.ACCEPTING_LOAD);
     List<Integer> leaderIds =
         candidates.stream()
             .sorted(

@@ -5,7 +5,6 @@ import io.seglog.protocol.message.BrokerIdentity;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Decides the next step that brings a replica set closer to three healthy copies. */
 public final class RepairPolicy {
@@ -22,12 +21,9 @@ public final class RepairPolicy {
   public record Wait() implements Step {}
 
   private final ReplicaClassifier classifier;
-  private final Set<String> failedDatacenters;
 
-  /** Creates a policy for the current member table. */
   public RepairPolicy(ReplicaClassifier classifier) {
     this.classifier = classifier;
-    failedDatacenters = classifier.findFailedDatacenters();
   }
 
   /** Returns false if a complete copy on {@code replica} is no reason for a repair. */
@@ -70,7 +66,7 @@ public final class RepairPolicy {
   }
 
   private boolean isExpectedToReturn(BrokerIdentity replica, ReplicaSet replicaSet) {
-    return classifier.isExpectedToReturn(replica, failedDatacenters)
+    return classifier.isExpectedToReturn(replica)
         || (replicaSet.isComplete(replica) && classifier.isDiskExpectedToReturn(replica));
   }
 }

@@ -1,6 +1,7 @@
 package io.seglog.metadata.health;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.state.ReplicaSet;
@@ -17,6 +18,9 @@ import java.util.stream.Collectors;
 
 /** Classifies a replica by what gossip says about its broker. Thread-safe. */
 public record ReplicaClassifier(Membership membership, Clock clock, long gracePeriodNanos) {
+  private static final MemberView<Set<String>> FAILED_DATACENTERS =
+      new MemberView<>(MemberView.Scope.CONFIRMED_STATUS, ReplicaClassifier::findFailedDatacenters);
+
   public ReplicaClassifier(Membership membership, Clock clock, Settings settings) {
     this(membership, clock, settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD));
   }
@@ -80,7 +84,7 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
   }
 
   /** Returns whether the broker is down, and either only recently or with its whole data center. */
-  boolean isExpectedToReturn(BrokerIdentity replica, Set<String> failedDatacenters) {
+  boolean isExpectedToReturn(BrokerIdentity replica) {
     Member member = membership.findMember(replica.getBrokerId());
     if (member == null
         || membership.isLost(replica)
@@ -89,12 +93,20 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
     }
     // If the member has another directory, gossip may not have reported the replica's yet.
     return (member.isDead() || !runsOn(member, replica))
-        && (clock.getNanoTime() - member.livenessSinceNanos() < gracePeriodNanos
-            || failedDatacenters.contains(member.info().getDatacenter()));
+        && (computeRemainingGraceNanos(replica) > 0
+            || membership.getView(FAILED_DATACENTERS).contains(member.info().getDatacenter()));
+  }
+
+  /** Returns the time until the grace period of a replica that is down ends, or else 0. */
+  public long computeRemainingGraceNanos(BrokerIdentity replica) {
+    Member member = membership.findMember(replica.getBrokerId());
+    return member == null || (!member.isDead() && runsOn(member, replica))
+        ? 0
+        : Math.max(0, gracePeriodNanos - (clock.getNanoTime() - member.livenessSinceNanos()));
   }
 
   /** Returns the data centers that have several brokers, all of which are down. */
-  public Set<String> findFailedDatacenters() {
+  private static Set<String> findFailedDatacenters(Membership membership) {
     var failedDatacenters = new TreeSet<String>();
     membership.listMembers().stream()
         .filter(member -> !membership.isLost(member.identity()))

@@ -6,6 +6,7 @@ import io.seglog.metadata.state.SealedSegmentCounts;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.SegmentCounts;
 import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.ShardHealth;
@@ -67,6 +68,7 @@ public final class ShardHealthScanner {
 
   /** Reads each topic at some time between this call and {@code callback}. */
   public static void scanShard(
+      GetShardHealth request,
       EventLoop eventLoop,
       TopicTable topics,
       ReplicaClassifier classifier,
@@ -109,7 +111,7 @@ public final class ShardHealthScanner {
                         eventLoop,
                         topics,
                         sealedCounts,
-                        () -> callback.accept(scanner.buildHealth()))));
+                        () -> callback.accept(scanner.buildHealth(request)))));
   }
 
   private void addLostSegmentRanges(
@@ -233,7 +235,11 @@ public final class ShardHealthScanner {
         _ -> new ReplicaCounts(replica));
   }
 
-  private ShardHealth buildHealth() {
+  private ShardHealth buildHealth(GetShardHealth request) {
+    if (request.hasDetailedBrokers()) {
+      var brokerIds = new HashSet<>(request.getDetailedBrokers().getBrokerIdsList());
+      countsByReplica.values().removeIf(replica -> !brokerIds.contains(replica.brokerId));
+    }
     var activeCounts = new TreeMap<Integer, Long>();
     var segmentCounts = new TreeMap<Integer, Long>();
     for (ReplicaCounts replicaCounts : countsByReplica.values()) {

@@ -140,6 +140,10 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     return state.getTopics();
   }
 
+  int getDegradedSetCount() {
+    return leader == null ? 0 : leader.getListener().getDegradedSetCount();
+  }
+
   int getBlockedRecoveryCount() {
     return leader == null ? 0 : leader.getListener().getBlockedRecoveryCount();
   }

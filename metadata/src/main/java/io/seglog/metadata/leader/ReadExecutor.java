@@ -141,6 +141,7 @@ final class ReadExecutor {
           state.getTopics().resolveTopic(lookup).map(topic -> encodeLookup(lookup, topic)));
     } else if (read.operation().hasGetShardHealth()) {
       ShardHealthScanner.scanShard(
+          read.operation().getGetShardHealth(),
           context.getEventLoop(),
           state.getTopics(),
           context.replicaClassifier(),

@@ -20,18 +20,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 
 /**
- * Sends repair orders for sealed segments. It scans after a change, and then for as long as a
- * segment needs repair. It keeps no record of its orders: the destination is a hash of the segment,
- * so a repeated order, also from the next shard leader, reaches the broker that is already copying.
+ * Sends repair orders for sealed segments. It scans after a change or the end of a grace period,
+ * and then for as long as it finds something to order. It keeps no record of its orders: the
+ * destination is a hash of the segment, so a repeated order, also from the next shard leader,
+ * reaches the broker that is already copying.
  */
 final class RepairPlanner {
   /** Lets a replica that was only slow at the seal report itself complete. */
   private static final int SCAN_DELAY_TICKS = 2;
+
+  /** Keeps the count of degraded sets current while retention deletes their segments. */
+  private static final long MAX_WAIT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private static final int MAX_ORDERS_PER_PAGE = 32;
   private static final long PAGE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -61,7 +65,7 @@ final class RepairPlanner {
   private final ShardContext context;
   private final SealedSegments segments;
   private final ReplicaBatcher<RepairOrder> orders;
-  private final LongAdder degradedSetCount;
+  private final RepairPolicy policy;
   private final Map<Integer, List<RepairOrder>> unsentOrdersByBrokerId = new TreeMap<>();
   private Optional<SegmentCursor> cursor = Optional.empty();
   private Cancellable stepTimer = Cancellable.NONE;
@@ -70,14 +74,19 @@ final class RepairPlanner {
   private boolean repeatsOrders;
   private boolean scanning;
   private boolean scanRequested = true;
+
+  // Other scans skip the sets of three complete copies, which all have a suspect in an outage.
+  private boolean fullScanRequested = true;
+  private boolean isFullScan;
+
+  private OptionalLong rescanNanos = OptionalLong.empty();
+  private int degradedSetCount;
+  private int nextDegradedSetCount;
   private int ticksUntilScan = SCAN_DELAY_TICKS;
 
   RepairPlanner(ShardContext context, TopicTable topics) {
     this.context = context;
-    degradedSetCount =
-        context.registerCounter(
-            "repair_degraded_sets",
-            "Replica sets without three healthy copies, counted in each scan of a shard leader.");
+    policy = new RepairPolicy(context.replicaClassifier());
     segments = new SealedSegments(topics);
     orders =
         ReplicaBatcher.ofNotices(
@@ -86,21 +95,35 @@ final class RepairPlanner {
             items -> RepairRequest.newBuilder().addAllOrders(items).build());
   }
 
+  /** Returns the replica sets without three healthy copies in the last full scan, by page. */
+  int getDegradedSetCount() {
+    return degradedSetCount;
+  }
+
   void scheduleScan() {
     scanRequested = true;
+    fullScanRequested = true;
   }
 
   /** A late seal can list a complete copy on a broker that failed before the last scan. */
   void checkReplicas(ReplicaSet replicaSet) {
-    if (replicaSet.completeMask() != ReplicaSet.FULL_MASK
-        || !replicaSet.replicas().stream().allMatch(context.replicaClassifier()::keepsCopies)) {
-      scheduleScan();
+    if (replicaSet.completeMask() != ReplicaSet.FULL_MASK) {
+      scanRequested = true;
+    } else if (replicaSet.replicas().stream().anyMatch(policy::isSuspect)) {
+      selectStep(replicaSet);
     }
   }
 
   void runTick() {
+    if (rescanNanos.isPresent() && getNanoTime() - rescanNanos.getAsLong() >= 0) {
+      rescanNanos = OptionalLong.empty();
+      scheduleScan();
+    }
     if (!scanning && scanRequested && --ticksUntilScan == 0) {
       scanRequested = false;
+      isFullScan = fullScanRequested;
+      fullScanRequested = false;
+      nextDegradedSetCount = 0;
       ticksUntilScan = SCAN_DELAY_TICKS;
       repeatsOrders = previousOrderCount > 0 && orderCount > previousOrderCount * 9 / 10;
       previousOrderCount = orderCount;
@@ -135,7 +158,7 @@ final class RepairPlanner {
 
   private long computeOrderIntervalNanos() {
     return Math.clamp(
-        context.membership().listMembers().size() * ORDER_INTERVAL_NANOS_PER_BROKER,
+        context.membership().getMemberCount() * ORDER_INTERVAL_NANOS_PER_BROKER,
         repeatsOrders ? REPEATED_ORDER_INTERVAL_NANOS : 0,
         MAX_ORDER_INTERVAL_NANOS);
   }
@@ -158,23 +181,49 @@ final class RepairPlanner {
 
   /** Returns the number of segments that need an order. */
   private int scanPage(SegmentCursor start) {
-    var policy = new RepairPolicy(context.replicaClassifier());
     SealedSegments.Page<RepairPolicy.Step> page =
         segments.findSegments(
             start,
             MAX_ORDERS_PER_PAGE,
-            policy::isSuspect,
-            replicaSet -> {
-              Optional<RepairPolicy.Step> step = policy.selectStep(replicaSet);
-              if (step.isPresent()) {
-                scanRequested = true;
-                degradedSetCount.increment();
-              }
-              return step.filter(value -> !(value instanceof RepairPolicy.Wait));
-            });
+            replica -> isFullScan && policy.isSuspect(replica),
+            this::selectStep);
     createOrders(page.matches());
     cursor = page.next();
+    if (cursor.isEmpty() && isFullScan) {
+      degradedSetCount = nextDegradedSetCount;
+    }
     return page.matches().size();
+  }
+
+  /** Returns the step to order, and schedules the scan that examines {@code replicaSet} again. */
+  private Optional<RepairPolicy.Step> selectStep(ReplicaSet replicaSet) {
+    Optional<RepairPolicy.Step> step = policy.selectStep(replicaSet);
+    if (step.isEmpty()) {
+      return step;
+    }
+    nextDegradedSetCount++;
+    scheduleRescan(MAX_WAIT_NANOS);
+    if (step.get() instanceof RepairPolicy.Wait) {
+      replicaSet.replicas().stream()
+          .mapToLong(context.replicaClassifier()::computeRemainingGraceNanos)
+          .filter(remainingNanos -> remainingNanos > 0)
+          .forEach(this::scheduleRescan);
+      return Optional.empty();
+    }
+    scanRequested = true;
+    fullScanRequested |= replicaSet.completeMask() == ReplicaSet.FULL_MASK;
+    return step;
+  }
+
+  private void scheduleRescan(long delayNanos) {
+    long dueNanos = getNanoTime() + delayNanos;
+    if (rescanNanos.isEmpty() || dueNanos - rescanNanos.getAsLong() < 0) {
+      rescanNanos = OptionalLong.of(dueNanos);
+    }
+  }
+
+  private long getNanoTime() {
+    return context.replicaClassifier().clock().getNanoTime();
   }
 
   private void createOrders(List<SealedSegments.Match<RepairPolicy.Step>> matches) {

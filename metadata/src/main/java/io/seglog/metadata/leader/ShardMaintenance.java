@@ -144,6 +144,10 @@ final class ShardMaintenance implements ShardListener {
     repairPlanner.scheduleScan();
   }
 
+  int getDegradedSetCount() {
+    return repairPlanner.getDegradedSetCount();
+  }
+
   int getBlockedRecoveryCount() {
     return fallbackScanner.getBlockedCount();
   }

@@ -89,6 +89,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             "Segments whose recovery waits for a replica or an operator.",
             () ->
                 shardsById.values().stream().mapToLong(HostedShard::getBlockedRecoveryCount).sum());
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "repair_degraded_sets",
+            "Replica sets without three healthy copies, in the last full scan of each led shard.",
+            () -> shardsById.values().stream().mapToLong(HostedShard::getDegradedSetCount).sum());
     membership.addConfirmedChangeListener(
         context.getEventLoop(),
         () -> List.copyOf(shardsById.values()).forEach(HostedShard::onMemberChange));

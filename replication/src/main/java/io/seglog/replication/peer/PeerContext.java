@@ -1,14 +1,12 @@
 package io.seglog.replication.peer;
 
-import io.seglog.membership.Member;
-import io.seglog.protocol.message.Liveness;
+import io.seglog.membership.MemberViews;
 import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.DecayingCounter;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The collaborators that the leaders, followers and recoveries of one data loop share. */
@@ -56,11 +54,10 @@ public record PeerContext(
    * would queue at the shards, where they would time out and delay the urgent ones.
    */
   public int computeShardWindowSize() {
-    List<Member> members = loop.membership().listMembers();
-    long failedCount =
-        members.stream().filter(member -> member.liveness() != Liveness.ALIVE).count();
+    int memberCount = loop.membership().getMemberCount();
+    int failedCount = memberCount - loop.membership().getView(MemberViews.UNSUSPECTED).size();
     // A leader has one pair of followers, so only a few brokers have work after each failure.
-    long workerCount = Math.clamp(WORKERS_PER_FAILED_BROKER * failedCount, 1, members.size());
+    long workerCount = Math.clamp((long) WORKERS_PER_FAILED_BROKER * failedCount, 1, memberCount);
     return Math.clamp(
         Math.min(CLUSTER_SHARD_WINDOW_SIZE / workerCount, (long) recentSeals.getCount()),
         MIN_SHARD_WINDOW_SIZE,

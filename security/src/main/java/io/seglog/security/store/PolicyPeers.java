@@ -1,10 +1,12 @@
 package io.seglog.security.store;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessPage;
 import io.seglog.protocol.message.AccessVersion;
@@ -55,13 +57,11 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
   /** Returns this broker's parent in the tree of the live brokers, or null for the root. */
   @Nullable Member findParent() {
     int localId = membership.getLocalMember().getBrokerId();
-    List<Member> predecessors =
-        membership.listMembers().stream()
-            .filter(member -> member.getBrokerId() < localId && !member.isDead())
-            .toList();
-    return predecessors.isEmpty()
-        ? null
-        : predecessors.get((predecessors.size() - 1) / CHILD_COUNT);
+    List<Member> members = membership.getView(MemberViews.LIVE);
+    int predecessorCount =
+        Searches.findFirstIndex(
+            members.size(), index -> members.get(index).getBrokerId() >= localId);
+    return predecessorCount == 0 ? null : members.get((predecessorCount - 1) / CHILD_COUNT);
   }
 
   AccessPage.Builder createPage(FetchAccessRequest request, long ageNanos) {

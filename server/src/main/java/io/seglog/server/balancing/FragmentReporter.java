@@ -1,6 +1,7 @@
 package io.seglog.server.balancing;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberViews;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.LeaderCapacity;
@@ -103,8 +104,7 @@ final class FragmentReporter {
   }
 
   private void reportFragments() {
-    List<Member> candidates =
-        membership.listMembers().stream().filter(Member::acceptsLoad).toList();
+    List<Member> candidates = membership.getView(MemberViews.ACCEPTING_LOAD);
     if (candidates.isEmpty()) {
       return;
     }

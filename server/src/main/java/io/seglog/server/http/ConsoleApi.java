@@ -20,6 +20,7 @@ import io.seglog.server.ControlLoop;
 import io.seglog.server.operations.ClusterHealthService;
 import io.seglog.server.usage.ConsoleQueries;
 import io.seglog.server.usage.UsageServices;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -75,10 +76,12 @@ final class ConsoleApi {
                       .describeCluster(DescribeClusterRequest.getDefaultInstance())));
       case "health" ->
           new ClusterHealthService(control)
-              .getHealth(result ->
-                  callback.accept(
-                      result.map(
-                          health -> principal == null ? health : principal.filterHealth(health))));
+              .getHealth(
+                  List.of(),
+                  result ->
+                      callback.accept(
+                          result.map(health ->
+                              principal == null ? health : principal.filterHealth(health))));
       case "topics" ->
           topicAdmin.listTopics(
               ListTopics.newBuilder()

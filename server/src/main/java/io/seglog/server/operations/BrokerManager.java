@@ -264,6 +264,7 @@ record BrokerManager(
 
   private void runIfEmpty(Command command, BrokerStatus status, Runnable removal) {
     healthService.getHealth(
+        List.of(command.getRequest().getBrokerId()),
         Result.forwardFailure(
             command::sendResult,
             health -> {

@@ -4,15 +4,16 @@ import io.seglog.membership.Member;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerSelection;
 import io.seglog.protocol.message.BrokerStatusRequest;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterHealthRequest;
 import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.server.ControlLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,36 +27,28 @@ public final class ClusterHealthService {
 
   private final ControlLoop control;
   private final BrokerCaller caller;
-  private final List<Consumer<Result<ClusterHealth>>> nextCallbacks = new ArrayList<>();
-  private boolean scanning;
+  private final SharedHealthCheck sharedScan;
 
   public ClusterHealthService(ControlLoop control) {
     this.control = control;
     caller = new BrokerCaller(control.rpc(), control.membership());
+    sharedScan = new SharedHealthCheck(control.environment().eventLoop(), this::scanShards);
   }
 
-  /** A scan is costly, so callers share one. It starts after their calls, so it is never stale. */
-  public void getHealth(Consumer<Result<ClusterHealth>> callback) {
-    nextCallbacks.add(callback);
-    if (!scanning) {
-      scanning = true;
-      control.environment().eventLoop().execute(this::startNextScan);
-    }
+  /** The result has the segment counts and storage ids of {@code detailedBrokerIds}. */
+  public void getHealth(List<Integer> detailedBrokerIds, Consumer<Result<ClusterHealth>> callback) {
+    getHealth(
+        ClusterHealthRequest.newBuilder()
+            .setDetailedBrokers(BrokerSelection.newBuilder().addAllBrokerIds(detailedBrokerIds))
+            .build(),
+        callback);
   }
 
-  private void startNextScan() {
-    List<Consumer<Result<ClusterHealth>>> callbacks = List.copyOf(nextCallbacks);
-    nextCallbacks.clear();
-    scanning = !callbacks.isEmpty();
-    if (scanning) {
-      scanShards(result -> {
-        callbacks.forEach(callback -> callback.accept(result));
-        startNextScan();
-      });
-    }
+  void getHealth(ClusterHealthRequest request, Consumer<Result<ClusterHealth>> callback) {
+    sharedScan.getHealth(request, callback);
   }
 
-  private void scanShards(Consumer<Result<ClusterHealth>> callback) {
+  private void scanShards(ClusterHealthRequest request, Consumer<Result<ClusterHealth>> callback) {
     List<ShardInfo> shards = control.membership().getShardMap().listShards();
     if (shards.isEmpty()) {
       callback.accept(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE));
@@ -65,6 +58,7 @@ public final class ClusterHealthService {
     collectAudits(audits ->
         inspectShards(
             shards,
+            request,
             new HealthReport(control.membership(), control.rpc().getRefusedBrokers(), audits),
             callback));
   }
@@ -96,10 +90,13 @@ public final class ClusterHealthService {
   }
 
   private void inspectShards(
-      List<ShardInfo> shards, HealthReport report, Consumer<Result<ClusterHealth>> callback) {
+      List<ShardInfo> shards,
+      ClusterHealthRequest request,
+      HealthReport report,
+      Consumer<Result<ClusterHealth>> callback) {
     FanOut.<ShardInfo, Boolean>collectValues(
         shards,
-        (shard, done) -> inspectShard(shard, report, () -> done.accept(true)),
+        (shard, done) -> inspectShard(shard, request, report, () -> done.accept(true)),
         _ ->
             new QuorumGuard(control.membership(), caller)
                 .listUsableVoters(
@@ -110,8 +107,15 @@ public final class ClusterHealthService {
                     }));
   }
 
-  private void inspectShard(ShardInfo shard, HealthReport report, Runnable callback) {
+  private void inspectShard(
+      ShardInfo shard,
+      ClusterHealthRequest clusterRequest,
+      HealthReport report,
+      Runnable callback) {
     var request = GetShardHealth.newBuilder().setShardId(shard.getShardId());
+    if (clusterRequest.hasDetailedBrokers()) {
+      request.setDetailedBrokers(clusterRequest.getDetailedBrokers());
+    }
     control
         .router()
         .submitOperation(

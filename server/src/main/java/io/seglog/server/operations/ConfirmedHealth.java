@@ -4,9 +4,9 @@ import io.seglog.membership.Member;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.ClusterHealthRequest;
 import io.seglog.protocol.message.Problem;
 import io.seglog.runtime.loop.FanOut;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -18,8 +18,8 @@ final class ConfirmedHealth {
   private final MembershipService membership;
   private final ClusterHealthService healthService;
   private final ConnectionCheck connectionCheck;
-  private final List<Consumer<Result<ClusterHealth>>> nextCallbacks = new ArrayList<>();
-  private boolean checking;
+  private final SharedHealthCheck sharedCheck =
+      new SharedHealthCheck(Runnable::run, this::checkHealth);
 
   ConfirmedHealth(
       MembershipService membership,
@@ -31,30 +31,15 @@ final class ConfirmedHealth {
   }
 
   /** Requests that arrive during a check share the next one, which bounds the new connections. */
-  void getHealth(Consumer<Result<ClusterHealth>> callback) {
-    nextCallbacks.add(callback);
-    if (!checking) {
-      startNextCheck();
-    }
+  void getHealth(ClusterHealthRequest request, Consumer<Result<ClusterHealth>> callback) {
+    sharedCheck.getHealth(request, callback);
   }
 
-  private void startNextCheck() {
-    List<Consumer<Result<ClusterHealth>>> callbacks = List.copyOf(nextCallbacks);
-    nextCallbacks.clear();
-    checking = !callbacks.isEmpty();
-    if (checking) {
-      checkHealth(result -> {
-        callbacks.forEach(callback -> callback.accept(result));
-        startNextCheck();
-      });
-    }
-  }
-
-  private void checkHealth(Consumer<Result<ClusterHealth>> callback) {
+  private void checkHealth(ClusterHealthRequest request, Consumer<Result<ClusterHealth>> callback) {
     membership.findSilentBrokers(silentIds ->
         FanOut.<Consumer<Consumer<Result<ClusterHealth>>>, ClusterHealth>collectResults(
             List.of(
-                healthService::getHealth,
+                done -> healthService.getHealth(request, done),
                 done -> connectionCheck.checkConnections(silentIds, done)),
             Consumer::accept,
             result ->
@@ -72,7 +57,8 @@ final class ConfirmedHealth {
     if (silentIds.isEmpty()) {
       return health;
     }
-    String description = "brokers %s did not answer a ping".formatted(silentIds);
+    String description =
+        "brokers [%s] did not answer a ping".formatted(HealthReport.formatIds(silentIds));
     ClusterHealth.Builder builder =
         health.toBuilder()
             .addProblems(

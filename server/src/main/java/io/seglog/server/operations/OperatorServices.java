@@ -29,7 +29,8 @@ public final class OperatorServices {
     var sealer = new UncleanSealer(broker, caller);
     var salvager = new RangeSalvager(broker, caller, sealer);
     rpc.registerMethod(
-        OperatorMethods.GET_CLUSTER_HEALTH, call -> confirmedHealth.getHealth(call::sendResult));
+        OperatorMethods.GET_CLUSTER_HEALTH,
+        call -> confirmedHealth.getHealth(call.getRequest(), call::sendResult));
     rpc.registerMethod(
         OperatorMethods.GET_BROKER_STATUS,
         call -> statusService.getStatus(call.getRequest(), call::sendResult));

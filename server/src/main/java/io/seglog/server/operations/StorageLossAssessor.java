@@ -46,6 +46,7 @@ record StorageLossAssessor(
       return;
     }
     healthService.getHealth(
+        List.of(storage.getBrokerId()),
         Result.forwardFailure(callback, health -> assessHealth(storage, health, callback)));
   }
 

@@ -80,8 +80,7 @@ public final class ConsoleQueries {
   private void storeActivity(UsageTables tables) {
     cachedActivity = tables;
     long cacheNanos =
-        Math.max(
-            MIN_CACHE_NANOS, CACHE_NANOS_PER_BROKER * control.membership().listMembers().size());
+        Math.max(MIN_CACHE_NANOS, CACHE_NANOS_PER_BROKER * control.membership().getMemberCount());
     control.environment().eventLoop().schedule(cacheNanos, () -> cachedActivity = null);
     List<Consumer<UsageTables>> waiters = List.copyOf(activityWaiters);
     activityWaiters.clear();

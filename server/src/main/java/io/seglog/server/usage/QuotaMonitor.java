@@ -163,7 +163,7 @@ final class QuotaMonitor {
   }
 
   private void postponeTakeover(long delayNanos) {
-    long maxJitterNanos = JITTER_NANOS_PER_MEMBER * membership.listMembers().size();
+    long maxJitterNanos = JITTER_NANOS_PER_MEMBER * membership.getMemberCount();
     takeoverNanos =
         getNanoTime()
             + delayNanos

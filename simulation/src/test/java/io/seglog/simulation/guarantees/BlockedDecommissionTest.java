@@ -3,6 +3,7 @@ package io.seglog.simulation.guarantees;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.BrokerStatus;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,7 +50,12 @@ class BlockedDecommissionTest {
     fixture.runSeconds(5);
     fixture.awaitHealth();
     assertThat(fixture.appendFailures).hasSize(1);
-    Map<Integer, Long> activeCounts = fixture.getHealth().getActiveCountsByBrokerMap();
+    List<Integer> brokerIds =
+        fixture.cluster.getBrokers().stream().map(SimulatedBroker::getId).toList();
+    Map<Integer, Long> activeCounts =
+        fixture
+            .<ClusterHealth>requireSuccess(done -> fixture.admin.getClusterHealth(brokerIds, done))
+            .getActiveCountsByBrokerMap();
 
     fixture.decommissionBroker(
         Collections.max(

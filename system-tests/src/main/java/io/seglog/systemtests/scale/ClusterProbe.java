@@ -69,8 +69,13 @@ final class ClusterProbe {
   }
 
   ClusterHealth getHealth() {
+    return getHealth(List.of());
+  }
+
+  ClusterHealth getHealth(List<Integer> detailedBrokerIds) {
     return CheckedClient.<ClusterHealth>submitOperation(
-            environment, callback -> new AdminCore(client).getClusterHealth(callback))
+            environment,
+            callback -> new AdminCore(client).getClusterHealth(detailedBrokerIds, callback))
         .join();
   }
 

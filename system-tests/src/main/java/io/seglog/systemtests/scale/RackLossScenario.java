@@ -48,7 +48,8 @@ final class RackLossScenario implements Scenario {
                         broker -> broker.getDatacenter() + "/" + broker.getRack(),
                         Collectors.mapping(BrokerInfo::getBrokerId, Collectors.toList())))
                 .entrySet());
-    ClusterHealth health = context.probe.getHealth();
+    ClusterHealth health =
+        context.probe.getHealth(racks.stream().flatMap(rack -> rack.getValue().stream()).toList());
     var fullestRack =
         Collections.max(
             racks, Comparator.comparingLong(rack -> countActiveSegments(health, rack.getValue())));
@@ -67,7 +68,8 @@ final class RackLossScenario implements Scenario {
 
   @Override
   public List<Figure> observeCluster(FaultPlan plan) {
-    long orphanedCount = countActiveSegments(context.probe.getHealth(), plan.brokerIds());
+    long orphanedCount =
+        countActiveSegments(context.probe.getHealth(plan.brokerIds()), plan.brokerIds());
     plan.sleepUntil(Math.min(FIRST_POLL_DELAY_MILLIS, plan.getDurationMillis() / 4));
     double replacedSeconds =
         measureSecondsUntil(
@@ -130,7 +132,7 @@ final class RackLossScenario implements Scenario {
       FaultPlan plan, long pollMillis, Predicate<ClusterHealth> condition) {
     while (plan.getElapsedMillis() + pollMillis < plan.getDurationMillis()) {
       plan.sleepUntil(plan.getElapsedMillis() + pollMillis);
-      ClusterHealth health = context.probe.getHealth();
+      ClusterHealth health = context.probe.getHealth(plan.brokerIds());
       LOG.info(
           "elapsedMillis={} activeOnRack={} underReplicated={} unavailableShards={}",
           plan.getElapsedMillis(),

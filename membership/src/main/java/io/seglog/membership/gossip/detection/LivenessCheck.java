@@ -16,6 +16,11 @@ public final class LivenessCheck {
   private static final long PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int MAX_PING_COUNT = 12;
 
+  /** The replies to one batch must fit into the socket's receive buffer. */
+  private static final int PINGS_PER_BATCH = 64;
+
+  private static final long BATCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
   private record Round(Set<BrokerIdentity> silentProcesses, Consumer<List<Integer>> callback) {}
 
   private final MemberTable table;
@@ -51,13 +56,24 @@ public final class LivenessCheck {
       finishRound(round);
       return;
     }
-    for (BrokerIdentity process : round.silentProcesses()) {
+    sendBatch(round, List.copyOf(round.silentProcesses()), remainingCount);
+  }
+
+  private void sendBatch(Round round, List<BrokerIdentity> processes, int remainingCount) {
+    int batchSize = Math.min(PINGS_PER_BATCH, processes.size());
+    for (BrokerIdentity process : processes.subList(0, batchSize)) {
       MemberEntry entry = table.findEntry(process.getBrokerId());
       if (entry != null) {
         detector.sendPing(entry);
       }
     }
-    eventLoop.schedule(PING_INTERVAL_NANOS, () -> sendPings(round, remainingCount - 1));
+    if (batchSize < processes.size()) {
+      List<BrokerIdentity> unsentProcesses = processes.subList(batchSize, processes.size());
+      eventLoop.schedule(
+          BATCH_INTERVAL_NANOS, () -> sendBatch(round, unsentProcesses, remainingCount));
+    } else {
+      eventLoop.schedule(PING_INTERVAL_NANOS, () -> sendPings(round, remainingCount - 1));
+    }
   }
 
   private void finishRound(Round round) {
