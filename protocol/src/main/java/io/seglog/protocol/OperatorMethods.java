@@ -13,9 +13,12 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ReadShardBackupRequest;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
+import io.seglog.protocol.message.ShardBackupChunk;
+import io.seglog.protocol.message.UploadShardBackupResponse;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 
@@ -48,6 +51,22 @@ public final class OperatorMethods {
   /** Idempotent. Fails if the shard has another generation. */
   public static final RpcMethod<ResumeCleanup, Empty> RESUME_SHARD_CLEANUP =
       new RpcMethod<>(MessageType.RESUME_SHARD_CLEANUP, ResumeCleanup.parser(), Empty.parser());
+
+  /**
+   * Forwarded to the shard's leader. Fails with {@code STALE_EPOCH} once the state is discarded.
+   */
+  public static final RpcMethod<ReadShardBackupRequest, ShardBackupChunk> READ_SHARD_BACKUP =
+      new RpcMethod<>(
+          MessageType.READ_SHARD_BACKUP,
+          ReadShardBackupRequest.parser(),
+          ShardBackupChunk.parser());
+
+  /** Idempotent. Forwarded to the broker that the chunk names. */
+  public static final RpcMethod<ShardBackupChunk, UploadShardBackupResponse> UPLOAD_SHARD_BACKUP =
+      new RpcMethod<>(
+          MessageType.UPLOAD_SHARD_BACKUP,
+          ShardBackupChunk.parser(),
+          UploadShardBackupResponse.parser());
 
   /** Asks every broker. */
   public static final RpcMethod<UsageRequest, UsageReport> GET_USAGE =

@@ -72,6 +72,10 @@ public final class RaftNode {
     return local.getCommitIndex();
   }
 
+  public long getAppliedIndex() {
+    return local.getAppliedIndex();
+  }
+
   /** Returns the estimated heap of the entries that no snapshot has replaced yet. */
   public long getLogSizeBytes() {
     return log.getSizeBytes(log.getBaseIndex(), log.getLastIndex());

@@ -1,11 +1,15 @@
 package io.seglog.cli.command;
 
+import io.seglog.cli.backup.BackupFile;
+import io.seglog.cli.backup.ClusterBackup;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.admin.Admin;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardInfo;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code seglog shard}. */
-@Command(description = "Inspects and recovers the metadata shards.")
+@Command(description = "Inspects, backs up and recovers the metadata shards.")
 public final class ShardCommand {
   record ShardRow(
       int id, @Nullable Integer leader, List<Integer> voters, long term, int generation) {}
@@ -42,10 +46,31 @@ public final class ShardCommand {
   }
 
   @Command(
+      name = "backup",
+      description = {
+        "Writes the state of every shard to one file each, while the cluster runs.",
+        "The files have the stored credentials, and only their owner can read them."
+      },
+      footer = "  seglog shard backup /var/backups/seglog/$(date +%%F-%%H%%M)")
+  void backUpShards(
+      @Parameters(paramLabel = "DIRECTORY", description = "A new or empty directory.")
+          Path outputDirectory,
+      @Mixin ClientOptions options)
+      throws IOException {
+    try (SeglogClient client = options.connectClient()) {
+      Admin admin = client.getAdmin();
+      var _ = getShards(admin.describeCluster().join());
+      ClusterBackup.Report report = new ClusterBackup(admin, outputDirectory).writeFiles();
+      terminal.printResult(options.json, report, report.formatSummary());
+      CommandException.requireCompleteOutput(report.describeFailures());
+    }
+  }
+
+  @Command(
       name = "recover",
       description = {
         "Rebuilds a shard that has lost half or more of its voters for good, from the newest",
-        "survivor and the data replicas. Start every broker that can return first.",
+        "survivor or backup, and the data replicas. Start every broker that can return first.",
         "Returns when the shard serves its topics. After an interruption, run it again."
       },
       footer = "  seglog shard recover 5 --accept-data-loss")
@@ -57,16 +82,28 @@ public final class ShardCommand {
               required = true,
               description = "Confirms that the shard's latest changes may be lost.")
           boolean acceptsDataLoss,
-      @Mixin ClientOptions options) {
+      @Option(
+              names = "--backup",
+              paramLabel = "PATH",
+              description =
+                  "A directory of `shard backup`, or one of its files. It is used unless a"
+                      + " surviving voter is as new.")
+          @Nullable Path backupPath,
+      @Mixin ClientOptions options)
+      throws IOException {
     if (!acceptsDataLoss) {
       throw new CommandException(
           CommandException.USAGE_STATUS, "a recovery needs --accept-data-loss");
     }
     try (SeglogClient client = options.connectClient()) {
       Admin admin = client.getAdmin();
+      ShardInfo shard = getShard(admin, shardId);
+      BackupFile backup =
+          backupPath == null
+              ? null
+              : BackupFile.selectFile(backupPath, shard, terminal::printMessage);
       ShardRecoveryReports.Report report =
-          new ShardRecoverer(admin, terminal, options.timeout, getShard(admin, shardId))
-              .recoverShard();
+          new ShardRecoverer(admin, terminal, options.timeout, shard, backup).recoverShard();
       terminal.printResult(options.json, report, ShardRecoveryReports.formatReport(report));
       ShardRecoveryReports.requireFullService(report);
     }

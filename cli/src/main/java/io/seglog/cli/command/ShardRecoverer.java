@@ -1,10 +1,12 @@
 package io.seglog.cli.command;
 
+import io.seglog.cli.backup.BackupFile;
 import io.seglog.cli.launcher.Polling;
 import io.seglog.cli.output.Terminal;
 import io.seglog.client.admin.Admin;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.message.RecoverShardResponse;
+import io.seglog.protocol.message.ShardBackupChunk;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.StalledRange;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Polls the recovery of one shard until it serves every range that waits for no broker. */
 final class ShardRecoverer {
@@ -27,13 +30,20 @@ final class ShardRecoverer {
   private final Duration timeout;
   private final int shardId;
   private final int knownGeneration;
+  private final @Nullable BackupFile backup;
   private final Set<String> attemptedRanges = new HashSet<>();
   private final List<String> sealedRanges = new ArrayList<>();
   private RecoverShardResponse response = RecoverShardResponse.getDefaultInstance();
   private OptionalLong firstFailureNanos = OptionalLong.empty();
 
   /** {@code timeout} limits the repetition of failed attempts, but not a running one. */
-  ShardRecoverer(Admin admin, Terminal terminal, Duration timeout, ShardInfo shard) {
+  ShardRecoverer(
+      Admin admin,
+      Terminal terminal,
+      Duration timeout,
+      ShardInfo shard,
+      @Nullable BackupFile backup) {
+    this.backup = backup;
     this.admin = admin;
     this.terminal = terminal;
     this.timeout = timeout;
@@ -77,7 +87,10 @@ final class ShardRecoverer {
 
   private void pollRecovery() {
     String previousWork = response.getRemainingWork();
-    response = admin.recoverShard(shardId, knownGeneration).join();
+    response =
+        admin
+            .recoverShard(shardId, knownGeneration, backup == null ? null : backup.header())
+            .join();
     if (!response.getPreviousFailure().isEmpty()) {
       String message =
           "an attempt to recover shard %d failed: %s"
@@ -93,6 +106,19 @@ final class ShardRecoverer {
     if (!response.hasGeneration() && !response.getRemainingWork().equals(previousWork)) {
       terminal.printMessage("Shard %d: %s".formatted(shardId, response.getRemainingWork()));
     }
+    if (backup != null && response.hasUploadBrokerId()) {
+      uploadBackup(backup, response.getUploadBrokerId());
+    }
+  }
+
+  /** If the broker discards the upload, the next poll starts another. */
+  private void uploadBackup(BackupFile file, int brokerId) {
+    var chunk = ShardBackupChunk.newBuilder().setBrokerId(brokerId).setHeader(file.header());
+    int offset = 0;
+    do {
+      chunk.setOffset(offset).setData(file.readChunk(offset));
+      offset = admin.uploadShardBackup(chunk.build()).join().getNextOffset();
+    } while (offset > 0 && offset < file.header().getSizeBytes());
   }
 
   /** Seals the ranges for which nothing can return. Returns whether further ones may follow. */

@@ -24,12 +24,16 @@ import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
+import io.seglog.protocol.message.ReadShardBackupRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
+import io.seglog.protocol.message.ShardBackupChunk;
+import io.seglog.protocol.message.ShardBackupHeader;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionalIdDescription;
 import io.seglog.protocol.message.TransactionalIdName;
+import io.seglog.protocol.message.UploadShardBackupResponse;
 import io.seglog.protocol.message.UsageReport;
 import java.util.List;
 import java.util.Map;
@@ -257,10 +261,26 @@ public final class Admin {
    * its latest changes. Repeat the call until the response has a generation.
    *
    * @param knownGeneration the shard's generation in {@link #describeCluster} before the first call
+   * @param backup the source, unless a surviving log is as new. If the response names a broker,
+   *     send it the state by {@link #uploadShardBackup}.
    */
-  public CompletableFuture<RecoverShardResponse> recoverShard(int shardId, int knownGeneration) {
+  public CompletableFuture<RecoverShardResponse> recoverShard(
+      int shardId, int knownGeneration, @Nullable ShardBackupHeader backup) {
     return loop.submitOperation(
-        callback -> getCore().recoverShard(shardId, knownGeneration, callback));
+        callback -> getCore().recoverShard(shardId, knownGeneration, backup, callback));
+  }
+
+  /**
+   * Reads one chunk of a shard's state, which has every change that preceded the first chunk's
+   * request. After {@code STALE_EPOCH}, start again at offset 0.
+   */
+  public CompletableFuture<ShardBackupChunk> readShardBackup(ReadShardBackupRequest request) {
+    return loop.submitOperation(callback -> getCore().readShardBackup(request, callback));
+  }
+
+  /** Sends one chunk of a backup to the broker that {@link #recoverShard} has named. */
+  public CompletableFuture<UploadShardBackupResponse> uploadShardBackup(ShardBackupChunk chunk) {
+    return loop.submitOperation(callback -> getCore().uploadShardBackup(chunk, callback));
   }
 
   /** Resumes the retention and compaction that the recovery of a shard has suspended. */

@@ -40,11 +40,15 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ReadShardBackupRequest;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
+import io.seglog.protocol.message.ShardBackupChunk;
+import io.seglog.protocol.message.ShardBackupHeader;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
+import io.seglog.protocol.message.UploadShardBackupResponse;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.Environment;
@@ -58,6 +62,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The single-threaded admin client, for code that runs on the client's event loop. {@link Admin} is
@@ -386,12 +391,33 @@ public final class AdminCore {
 
   public void recoverShard(
       int shardId, int knownGeneration, Consumer<Result<RecoverShardResponse>> callback) {
+    recoverShard(shardId, knownGeneration, /* backup= */ null, callback);
+  }
+
+  public void recoverShard(
+      int shardId,
+      int knownGeneration,
+      @Nullable ShardBackupHeader backup,
+      Consumer<Result<RecoverShardResponse>> callback) {
     var request =
         RecoverShardRequest.newBuilder()
             .setShardId(shardId)
             .setKnownGeneration(knownGeneration)
             .setAcceptsDataLoss(true);
+    if (backup != null) {
+      request.setBackup(backup);
+    }
     control.call(OperatorMethods.RECOVER_SHARD, request.build(), timeoutNanos, callback);
+  }
+
+  public void readShardBackup(
+      ReadShardBackupRequest request, Consumer<Result<ShardBackupChunk>> callback) {
+    control.call(OperatorMethods.READ_SHARD_BACKUP, request, timeoutNanos, callback);
+  }
+
+  public void uploadShardBackup(
+      ShardBackupChunk chunk, Consumer<Result<UploadShardBackupResponse>> callback) {
+    control.call(OperatorMethods.UPLOAD_SHARD_BACKUP, chunk, timeoutNanos, callback);
   }
 
   public void resumeShardCleanup(ResumeCleanup request, Consumer<Result<Empty>> callback) {

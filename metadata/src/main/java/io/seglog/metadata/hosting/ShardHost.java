@@ -173,6 +173,19 @@ public final class ShardHost {
     return findRunningReplica(shardId).map(ShardReplica::captureLog);
   }
 
+  /** Fails unless this broker leads the shard. {@code callback} may run inline. */
+  public void captureState(int shardId, Consumer<Result<CapturedState>> callback) {
+    findRunningReplica(shardId)
+        .ifPresentOrElse(
+            replica -> replica.captureState(callback),
+            () ->
+                callback.accept(
+                    Result.ofFailure(
+                        ErrorCode.NOT_LEADER,
+                        "broker %d has no replica of shard %d"
+                            .formatted(context.localId().getBrokerId(), shardId))));
+  }
+
   /** Returns the heap of the log of a shard's running replica, or 0 if there is none. */
   public long getLogSizeBytes(int shardId) {
     return findRunningReplica(shardId)

@@ -152,6 +152,18 @@ final class ShardReplica<R> implements ShardGroup<R> {
             .toList());
   }
 
+  /** Captures a state with every command that was committed before this call. */
+  void captureState(Consumer<Result<CapturedState>> callback) {
+    // The applied entry is of the leader's own term, because a leader serves no read before that.
+    awaitReadIndex(result ->
+        callback.accept(
+            result.map(_ ->
+                new CapturedState(
+                    getShardInfo(),
+                    LogPositions.create(node.getTerm(), node.getAppliedIndex()),
+                    getApplication().captureSnapshot()))));
+  }
+
   @Nullable String findStopReason() {
     return stopReason;
   }

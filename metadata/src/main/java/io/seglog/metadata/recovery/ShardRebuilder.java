@@ -69,6 +69,7 @@ public final class ShardRebuilder {
     this.inventory = inventory;
     this.inputs = inputs;
     state = source.stateLoader().get();
+    RecoveredState.retainInterval(state, inputs.shard());
     lists = new ReplicaLists(inventory, listMissingStorages());
     lists.missingStorages().forEach(storage -> unexaminedIds.add(storage.getStorageId()));
     unexaminedIds.addAll(state.getGeneration().getUnexaminedStorageIdsList());

@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.shard.ResetMarkerRecord;
@@ -12,6 +13,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -91,6 +93,12 @@ final class ResetMarkers {
 
   void removeGroup(String group) {
     streamKeys(group).toList().forEach(this::removeKey);
+  }
+
+  void removeTopics(Predicate<TopicId> filter) {
+    List.copyOf(recordsByKey.values()).stream()
+        .filter(record -> filter.test(TopicId.fromKey(record.getKey().getTopicId())))
+        .forEach(record -> removeMarker(record.getKey().getGroup(), record.getTopicName()));
   }
 
   void removeExpiredMarkers(long timeMillis) {

@@ -101,6 +101,7 @@ public final class SenderCheck {
           GET_CLUSTER_HEALTH,
           GET_BROKER_STATUS,
           GET_USAGE,
+          READ_SHARD_BACKUP,
           LIST_CLUSTER_SETTINGS,
           READ_SEGMENT,
           FIND_OFFSET,

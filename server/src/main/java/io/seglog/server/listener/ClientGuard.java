@@ -148,7 +148,9 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
                       .getChangesList().stream().allMatch(AccessChanges::changesOnlyLimits)
                   ? checkCluster(Permission.ALTER_CONFIGS)
                   : checkPolicy(Permission.ALTER));
-      case RESTORE_ACCESS -> callback.accept(checkPolicy(Permission.ALTER));
+      // A backup has the stored credentials, and an uploaded one decides the names of topics.
+      case RESTORE_ACCESS, READ_SHARD_BACKUP, UPLOAD_SHARD_BACKUP ->
+          callback.accept(checkPolicy(Permission.ALTER));
       case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
       case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY, RECOVER_SHARD, RESUME_SHARD_CLEANUP ->

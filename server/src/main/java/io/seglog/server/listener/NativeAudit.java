@@ -18,9 +18,11 @@ import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ReadShardBackupRequest;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
+import io.seglog.protocol.message.ShardBackupChunk;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.rpc.RpcCall;
@@ -74,6 +76,16 @@ public final class NativeAudit {
               "recover-shard",
               String.valueOf(shard.getShardId()),
               "generation=" + shard.getKnownGeneration());
+      case ReadShardBackupRequest backup ->
+          new Change(
+              "backup-shard",
+              "",
+              "hash=%d backup=%016x".formatted(backup.getNameHash(), backup.getBackupId()));
+      case ShardBackupChunk chunk ->
+          new Change(
+              "upload-shard-backup",
+              String.valueOf(chunk.getHeader().getShardId()),
+              "index=" + chunk.getHeader().getPosition().getIndex());
       case AbortTransactionRequest abort ->
           new Change(
               "abort-transaction",
@@ -156,10 +168,12 @@ public final class NativeAudit {
       return;
     }
     String outcome = describeOutcome(answer);
-    // Clients poll these changes until they finish, and one without membership commits repeatedly.
+    // Clients poll these or send them per chunk, and one without membership commits repeatedly.
     boolean isRepeatable =
         type == MessageType.MANAGE_BROKER
             || type == MessageType.RECOVER_SHARD
+            || type == MessageType.READ_SHARD_BACKUP
+            || type == MessageType.UPLOAD_SHARD_BACKUP
             || type == MessageType.INITIALIZE_CLUSTER
             || type == MessageType.COMMIT_GROUP_OFFSETS;
     List<Object> line = List.of(change, outcome);

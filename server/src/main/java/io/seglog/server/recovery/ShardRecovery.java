@@ -6,8 +6,8 @@ import io.seglog.metadata.recovery.RecoverySource;
 import io.seglog.metadata.recovery.ShardInventory;
 import io.seglog.metadata.recovery.ShardRebuilder;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardInfo;
@@ -15,9 +15,10 @@ import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.recovery.ShardSurvey.Respondent;
-import java.util.concurrent.Executor;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -51,12 +52,12 @@ public final class ShardRecovery {
 
   private final Broker broker;
   private final ControlLoop control;
-  private final Executor worker;
+  private final RecoveryWorker worker;
   private final Consumer<Result<Empty>> callback;
   private final ReplicaReader reader;
   private Step step = Step.SURVEY;
 
-  ShardRecovery(Broker broker, Executor worker, Consumer<Result<Empty>> callback) {
+  ShardRecovery(Broker broker, RecoveryWorker worker, Consumer<Result<Empty>> callback) {
     this.broker = broker;
     this.worker = worker;
     this.callback = callback;
@@ -68,11 +69,24 @@ public final class ShardRecovery {
     return step;
   }
 
-  /** {@code survey} must have two voter candidates, one of which is the local broker. */
-  void recoverShard(ShardInfo shard, ShardSurvey survey, RecoverySource source) {
+  /**
+   * {@code survey} must have two voter candidates, one of which is the local broker.
+   *
+   * @param sourceTerm the last term of the source
+   * @param formerStorages directories that may have had replicas, beside those in {@code survey}
+   */
+  void recoverShard(
+      ShardInfo shard,
+      ShardSurvey survey,
+      RecoverySource source,
+      long sourceTerm,
+      List<BrokerIdentity> formerStorages) {
     long foundingTerm =
         FoundingTerms.generateNextTerm(
-            survey.findMax(summary -> Math.max(summary.getFoundingTerm(), summary.getFenceTerm())),
+            Math.max(
+                sourceTerm,
+                survey.findMax(
+                    summary -> Math.max(summary.getFoundingTerm(), summary.getFenceTerm()))),
             control.environment().random());
     ShardInfo nextShard =
         shard.toBuilder()
@@ -93,9 +107,11 @@ public final class ShardRecovery {
           var inputs =
               new ShardRebuilder.Inputs(
                   nextShard,
-                  Stream.concat(
+                  Stream.of(
                           failedMembers.stream().map(Member::identity),
-                          survey.streamPossiblyMissingStorages())
+                          survey.streamPossiblyMissingStorages(),
+                          formerStorages.stream())
+                      .flatMap(Function.identity())
                       .toList(),
                   getEpochMillis());
           step = Step.REBUILD;
@@ -139,21 +155,15 @@ public final class ShardRecovery {
                 .setListTopics(ListTopics.newBuilder().setShardId(shardId).setLimit(1))
                 .build(),
             ELECTION_TIMEOUT_NANOS,
-            continueWith(_ -> callback.accept(Result.DONE)));
+            continueWith(_ -> {
+              // Without a log, only the shard map keeps the next recovery from reusing the number.
+              control.membership().saveHints();
+              callback.accept(Result.DONE);
+            }));
   }
 
   private <T> void runOnWorker(Supplier<T> task, Consumer<T> nextStep) {
-    Consumer<Result<T>> boundStep = broker.getEventLoop().bindCallback(continueWith(nextStep));
-    worker.execute(() -> {
-      Result<T> result;
-      try {
-        result = Result.ofValue(task.get());
-      } catch (RuntimeException | AssertionError e) {
-        LOG.error("The state of a shard cannot be rebuilt", e);
-        result = Result.ofFailure(ErrorCode.DATA_DAMAGED, "the state cannot be rebuilt: " + e);
-      }
-      boundStep.accept(result);
-    });
+    worker.runTask(task, continueWith(nextStep));
   }
 
   private <T> Consumer<Result<T>> continueWith(Consumer<T> nextStep) {

@@ -16,6 +16,7 @@ import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardHealth;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.SurveyShardRequest;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
@@ -37,8 +38,10 @@ public final class ShardRecoveryService {
 
   private final ControlLoop control;
   private final MembershipService membership;
+  private final BackupReceiver backups;
 
-  private ShardRecoveryService(ControlLoop control) {
+  private ShardRecoveryService(ControlLoop control, BackupReceiver backups) {
+    this.backups = backups;
     this.control = control;
     membership = control.membership();
   }
@@ -46,8 +49,10 @@ public final class ShardRecoveryService {
   public static void startServices(Broker broker) {
     ControlLoop control = broker.controlLoop();
     RpcNode rpc = control.rpc();
-    var service = new ShardRecoveryService(control);
-    var recoveries = new SurvivorRecoveries(broker);
+    var _ = new BackupExporter(broker);
+    var backups = new BackupReceiver(broker);
+    var service = new ShardRecoveryService(control, backups);
+    var recoveries = new LocalRecoveries(broker, backups);
     GenerationInstaller installer = control.shardHost().getInstaller();
     control
         .environment()
@@ -59,10 +64,10 @@ public final class ShardRecoveryService {
     rpc.registerMethod(OperatorMethods.RECOVER_SHARD, service::recoverShard);
     rpc.registerMethod(OperatorMethods.RESUME_SHARD_CLEANUP, service::resumeCleanup);
     rpc.registerMethod(
-        SurvivorRecoveries.RUN_SHARD_RECOVERY,
+        LocalRecoveries.RUN_SHARD_RECOVERY,
         call ->
             call.runIfAwaited(
-                () -> call.sendResponse(recoveries.startRecovery(call.getRequest().getShardId()))));
+                () -> call.sendResponse(recoveries.startRecovery(call.getRequest()))));
     rpc.registerMethod(
         ShardSurvey.SURVEY_SHARD,
         call ->
@@ -114,7 +119,7 @@ public final class ShardRecoveryService {
     int shardId = call.getRequest().getShardId();
     Result<Empty> check =
         call.getRequest().getAcceptsDataLoss()
-            ? checkShardId(shardId)
+            ? checkShardId(shardId).flatMap(_ -> checkBackup(call.getRequest()))
             : Result.ofFailure(
                 ErrorCode.INVALID_REQUEST, "a recovery needs accepts_data_loss=true");
     if (check.isFailure()) {
@@ -141,6 +146,13 @@ public final class ShardRecoveryService {
                         call::sendResult, survey -> advanceRecovery(call, survey)));
               }
             });
+  }
+
+  private Result<Empty> checkBackup(RecoverShardRequest request) {
+    ShardInfo shard = membership.getShardMap().findShard(request.getShardId());
+    return request.hasBackup() && shard != null
+        ? backups.checkBackup(request.getBackup(), shard)
+        : Result.DONE;
   }
 
   private Result<RecoverShardResponse> describeRunningShard(
@@ -173,32 +185,36 @@ public final class ShardRecoveryService {
       RpcCall<RecoverShardRequest, RecoverShardResponse> call, ShardSurvey survey) {
     Optional<Respondent> coordinator =
         survey.findRespondent(summary -> !summary.getRecoveryStep().isEmpty());
-    Optional<Respondent> survivor = survey.findNewestSurvivor();
+    RecoverShardRequest request = call.getRequest();
     Result<Empty> check = survey.checkNoLeaderIsExpected();
     if (coordinator.isPresent()) {
       call.sendResponse(describeWork(coordinator.get().summary().getRecoveryStep()));
     } else if (check.isFailure()) {
       call.sendFailure(check.getFailure());
-    } else if (survivor.isEmpty()) {
+    } else if (survey.findNewestSurvivor().isEmpty() && !request.hasBackup()) {
       call.sendFailure(
           ErrorCode.INVALID_REQUEST,
-          "no running broker has a log of shard %d; start one of its voters, if necessary on a backup of its data directory"
+          "no running broker has a log of shard %d; start one of its voters, or pass the output of `seglog shard backup` with --backup"
               .formatted(survey.shardId()));
     } else if (survey.listVoterCandidates().size() > 1) {
       call.runIfAwaited(() ->
           control
               .rpc()
               .call(
-                  Endpoint.ofControlLoop(survivor.get().member().info()),
-                  SurvivorRecoveries.RUN_SHARD_RECOVERY,
-                  call.getRequest(),
+                  Endpoint.ofControlLoop(survey.selectCoordinator().member().info()),
+                  LocalRecoveries.RUN_SHARD_RECOVERY,
+                  survey.prefersBackup(request)
+                      ? request
+                      : request.toBuilder().clearBackup().build(),
                   ShardSurvey.TIMEOUT_NANOS,
                   call::sendResult));
     } else if (survey.replacedMembers().isEmpty()) {
       call.sendFailure(
           ErrorCode.REPLICA_UNAVAILABLE,
-          "shard %d needs two voters, and only broker %d can be one; start or add a broker, which may have an empty data directory"
-              .formatted(survey.shardId(), survivor.get().getBrokerId()));
+          "shard %d needs two voters, and only brokers %s can be one; start or add a broker, which may have an empty data directory"
+              .formatted(
+                  survey.shardId(),
+                  survey.listVoterCandidates().stream().map(Respondent::getBrokerId).toList()));
     } else {
       call.runIfAwaited(() -> admitReplacements(survey.replacedMembers(), call::sendResult));
     }

@@ -11,6 +11,8 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Liveness;
+import io.seglog.protocol.message.RecoverShardRequest;
+import io.seglog.protocol.message.ShardBackupHeader;
 import io.seglog.protocol.message.ShardReplicaSummary;
 import io.seglog.protocol.message.SurveyShardRequest;
 import io.seglog.raft.LogPositions;
@@ -114,6 +116,35 @@ record ShardSurvey(
                     LogPositions.ORDER)
                 .thenComparing(respondent -> respondent.summary().getCurrent())
                 .thenComparing(Respondent::getBrokerId, Comparator.reverseOrder()));
+  }
+
+  /** Returns whether {@code request} has a backup that is newer than every surviving log. */
+  boolean prefersBackup(RecoverShardRequest request) {
+    ShardBackupHeader backup = request.getBackup();
+    // Another shard's backup precedes the split that started this one's log.
+    return request.hasBackup()
+        && findNewestSurvivor()
+            .map(newest ->
+                backup.getShardId() == shardId
+                    && LogPositions.ORDER.compare(
+                            backup.getPosition(), newest.summary().getLastPosition())
+                        > 0)
+            .orElse(true);
+  }
+
+  /**
+   * Returns the member that runs the recovery: the newest survivor, or else one that depends on the
+   * shard, so that the recoveries of several shards run on several brokers. Needs a candidate.
+   */
+  Respondent selectCoordinator() {
+    return findNewestSurvivor()
+        .orElseGet(() -> {
+          List<Respondent> all = listVoterCandidates();
+          List<Respondent> active =
+              all.stream().filter(candidate -> candidate.member().acceptsSegments()).toList();
+          List<Respondent> candidates = active.isEmpty() ? all : active;
+          return candidates.get(shardId % candidates.size());
+        });
   }
 
   /**
