@@ -22,6 +22,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   private static final List<String> SMALL_NODE_OPTIONS =
       List.of(
           "-XX:TieredStopAtLevel=1",
+          "-Dio.netty.buffer.checkAccessible=false",
           "-Xmn8m",
           "-XX:MinHeapFreeRatio=10",
           "-XX:MaxHeapFreeRatio=20",
@@ -99,10 +100,11 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
       jvmOptions.addAll(SMALL_NODE_OPTIONS);
     } else if (!small) {
       jvmOptions.addAll(readLargeNodeOptions());
-      if (System.getProperty("os.name").equals("Linux")) {
-        jvmOptions.add(HUGE_PAGES_OPTION);
-      }
       jvmOptions.add("-Xmn" + Math.min(heapMib / 8, (long) YOUNG_MIB_PER_CORE * coreCount) + "m");
+    }
+    // After each wakeup the TLB is cold, so huge pages matter most to a broker with little load.
+    if (System.getProperty("os.name").equals("Linux")) {
+      jvmOptions.add(HUGE_PAGES_OPTION);
     }
     jvmOptions.addAll(options.jvmOptions());
     return jvmOptions;
