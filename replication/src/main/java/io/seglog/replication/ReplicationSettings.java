@@ -21,6 +21,14 @@ public final class ReplicationSettings {
           "Unit of a data loop's pacing, which grows with the loop's load. A longer one saves"
               + " packets and CPU, and adds latency under load. With 1 core the default is 2ms.");
 
+  public static final Setting<Long> ROUND_LIMIT =
+      Setting.ofNanos(
+          "network.round.limit",
+          "1500us",
+          "0us",
+          "Longest pause between a data loop's polls of its sockets while the host has spare CPU"
+              + " time. An append waits for about two. The launcher raises it for small nodes.");
+
   public static final Setting<Long> BUFFER_BYTES =
       Setting.ofBytes(
           "replication.buffer.bytes",
@@ -89,6 +97,7 @@ public final class ReplicationSettings {
       List.of(
           FAILURE_TIMEOUT,
           FRAME_INTERVAL,
+          ROUND_LIMIT,
           BUFFER_BYTES,
           MAX_BATCH_BYTES,
           LEADER_RANGE_BYTES,

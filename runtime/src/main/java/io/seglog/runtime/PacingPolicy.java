@@ -19,13 +19,10 @@ public final class PacingPolicy {
   /** A busier loop batches by itself, and a longer delay would only add to its queueing time. */
   private static final double MAX_APPEND_SCALE = 0.5;
 
-  /** An append waits for up to three rounds, so a host with spare CPU time keeps them short. */
-  private static final long MAX_UNCONTENDED_ROUND_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
+  /** The lowest limit on a crowded host, where each further wakeup also waits for a CPU. */
+  private static final long CONTENDED_ROUND_LIMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-  /** The limit on a crowded host, where each further wakeup also waits for a CPU. */
-  private static final long MAX_CONTENDED_ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
-
-  // The limit rises from the first to the second between these values of LoopLoad.getContention.
+  // The limit rises to that value between these values of LoopLoad.getContention.
   private static final double MIN_CONTENTION = 0.35;
   private static final double FULL_CONTENTION = 0.75;
 
@@ -51,6 +48,7 @@ public final class PacingPolicy {
   private final LongSupplier nanoTime;
   private final Supplier<LoopLoad> loadSource;
   private long frameIntervalNanos;
+  private long roundLimitNanos;
   private double deferrableShare;
   private long lastAppendNanos;
   private long windowStartNanos;
@@ -71,6 +69,11 @@ public final class PacingPolicy {
   /** Sets {@code network.frame.interval}. With the default of 0, the loop has no rounds. */
   public void setFrameIntervalNanos(long frameIntervalNanos) {
     this.frameIntervalNanos = frameIntervalNanos;
+  }
+
+  /** Sets {@code network.round.limit}, the longest round while the loop does not wait for a CPU. */
+  public void setRoundLimitNanos(long roundLimitNanos) {
+    this.roundLimitNanos = roundLimitNanos;
   }
 
   /** Records a request with appends, and whether its sender keeps its rate if it is delayed. */
@@ -143,7 +146,7 @@ public final class PacingPolicy {
   private double computeMaxRoundNanos() {
     double weight =
         (loadSource.get().getContention() - MIN_CONTENTION) / (FULL_CONTENTION - MIN_CONTENTION);
-    return MAX_UNCONTENDED_ROUND_NANOS
-        + Math.clamp(weight, 0, 1) * (MAX_CONTENDED_ROUND_NANOS - MAX_UNCONTENDED_ROUND_NANOS);
+    return roundLimitNanos
+        + Math.clamp(weight, 0, 1) * Math.max(0, CONTENDED_ROUND_LIMIT_NANOS - roundLimitNanos);
   }
 }

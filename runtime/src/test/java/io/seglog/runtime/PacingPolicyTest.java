@@ -15,6 +15,7 @@ class PacingPolicyTest {
   @BeforeEach
   void startOpenLoopLoad() {
     policy.setFrameIntervalNanos(500 * MICROSECOND_NANOS);
+    policy.setRoundLimitNanos(1500 * MICROSECOND_NANOS);
     recordAppends(true);
     policy.addConcurrency(40);
   }
@@ -46,6 +47,16 @@ class PacingPolicyTest {
     assertThat(measureRoundMicros(100)).isBetween(1490L, 1500L);
     load = new LoopLoad(0.45, 0.55);
     assertThat(measureRoundMicros(100)).isBetween(4740L, 4750L);
+  }
+
+  @Test
+  void keepsRaisedLimitWithAndWithoutContention() {
+    policy.setFrameIntervalNanos(4000 * MICROSECOND_NANOS);
+    policy.setRoundLimitNanos(10_000 * MICROSECOND_NANOS);
+    load = new LoopLoad(0.3, 0);
+    assertThat(measureRoundMicros(100)).isBetween(9990L, 10_000L);
+    load = new LoopLoad(0.1, 0.4);
+    assertThat(measureRoundMicros(100)).isBetween(9990L, 10_000L);
   }
 
   @Test

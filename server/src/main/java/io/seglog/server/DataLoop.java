@@ -14,6 +14,7 @@ import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.read.SegmentReader;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.PacingPolicy;
 import io.seglog.security.BrokerSecurity;
 import io.seglog.server.listener.NativeDataService;
 import io.seglog.storage.SegmentStores;
@@ -91,11 +92,9 @@ public record DataLoop(
     var reader =
         new RangeReadService(
             context, replication.getRangeLeaders(), replication.getActiveReplicas(), segmentReader);
-    context
-        .environment()
-        .eventLoop()
-        .getPacing()
-        .setFrameIntervalNanos(context.settings().getValue(ReplicationSettings.FRAME_INTERVAL));
+    PacingPolicy pacing = context.environment().eventLoop().getPacing();
+    pacing.setFrameIntervalNanos(context.settings().getValue(ReplicationSettings.FRAME_INTERVAL));
+    pacing.setRoundLimitNanos(context.settings().getValue(ReplicationSettings.ROUND_LIMIT));
     var nativeService = new NativeDataService(context, replication.getRangeLeaders(), reader);
     var maintenance =
         new ReplicaMaintenance(

@@ -54,10 +54,9 @@ final class BrokerConfigFiles {
       settings.putIfAbsent("listen.host", share.host());
       settings.putIfAbsent("advertised.host", share.host());
     }
-    if (JvmSizing.detectHost().isSmallNode(state.options(), state.brokers().size())) {
-      // Unlike the other budgets, the cache is always full.
-      settings.putIfAbsent("storage.cache.bytes", "8MiB");
-      settings.putIfAbsent("storage.read.threads", "1");
+    JvmSizing sizing = JvmSizing.detectHost();
+    if (sizing.isSmallNode(state.options(), state.brokers().size())) {
+      sizing.createSmallNodeSettings(state.brokers().size()).forEach(settings::putIfAbsent);
     }
     BrokerConfig.validateSettings(settings);
     return settings;

@@ -9,8 +9,13 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
-/** Chooses the JVM options of brokers that share a host with the given cores and memory. */
+/**
+ * Chooses the JVM options and settings of brokers that share a host with the given cores and
+ * memory.
+ */
 record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   static final String HUGE_PAGES_OPTION = "-XX:+UseTransparentHugePages";
 
@@ -38,6 +43,15 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   // With more brokers per core, the optimizing compiler uses more CPU and memory than it saves.
   private static final int MAX_OPTIMIZED_BROKERS_PER_CORE = 2;
 
+  /** A round costs a small node about 0.7 ms, so all rounds of a core take a fifth of it. */
+  private static final long ROUND_MICROS_PER_BROKER = 3500;
+
+  /** Longer rounds bring the p99 near 50 ms. */
+  private static final long MAX_ROUND_MICROS = 10_000;
+
+  /** With this ratio, the round reaches its limit at a busy share of a sixth. */
+  private static final int FRAME_INTERVALS_PER_ROUND = 2;
+
   static JvmSizing detectHost() {
     return new JvmSizing(
         Runtime.getRuntime().availableProcessors(),
@@ -47,6 +61,20 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   /** Returns whether the brokers get the profile that minimizes memory and compiler CPU. */
   boolean isSmallNode(ClusterOptions options, int brokerCount) {
     return getMemoryBytes(options, brokerCount) <= SMALL_NODE_MEMORY_BYTES;
+  }
+
+  /** Returns the settings of a small node, which shares its core with other brokers. */
+  Map<String, String> createSmallNodeSettings(int brokerCount) {
+    // Unlike the other budgets, the cache is always full.
+    var settings =
+        new TreeMap<>(Map.of("storage.cache.bytes", "8MiB", "storage.read.threads", "1"));
+    if (brokerCount > hostCoreCount) {
+      long roundMicros =
+          Math.min(MAX_ROUND_MICROS, ROUND_MICROS_PER_BROKER * brokerCount / hostCoreCount);
+      settings.put("network.round.limit", roundMicros + "us");
+      settings.put("network.frame.interval", roundMicros / FRAME_INTERVALS_PER_ROUND + "us");
+    }
+    return settings;
   }
 
   private long getMemoryBytes(ClusterOptions options, int brokerCount) {

@@ -188,6 +188,16 @@ class LauncherTest {
   }
 
   @Test
+  void lengthensRoundsWithBrokersPerCore() {
+    assertThat(SIZING.createSmallNodeSettings(32)).doesNotContainKey("network.round.limit");
+    assertThat(SIZING.createSmallNodeSettings(64))
+        .containsEntry("network.round.limit", "7000us")
+        .containsEntry("network.frame.interval", "3500us");
+    assertThat(SIZING.createSmallNodeSettings(1000))
+        .containsEntry("network.round.limit", "10000us");
+  }
+
+  @Test
   void omitsOwnCollectorIfOptionSelectsOne() {
     var options =
         new ClusterOptions(0, 3, 1000, 0, 0, Map.of(), List.of("-XX:+UseEpsilonGC"), null);
