@@ -105,7 +105,7 @@ final class ShardClock {
     }
     var request = new SampleRequest(callback);
     sampleRequests.add(request);
-    request.pingVoters();
+    request.pingVoters(/* includesSuspects= */ false);
   }
 
   void close() {
@@ -222,12 +222,17 @@ final class ShardClock {
       this.callback = callback;
     }
 
-    void pingVoters() {
+    /** The first round omits suspected voters if the others are a majority. */
+    void pingVoters(boolean includesSuspects) {
       retryTimer = context.getEventLoop().schedule(RESAMPLE_DELAY_NANOS, this::handleTimeout);
       if (voterIds.contains(getLocalId())) {
         sample.addReading(getLocalId(), localClock.getEpochMillis());
       }
-      for (Member voter : beginSampling()) {
+      List<Member> voters = beginSampling();
+      List<Member> liveVoters =
+          voters.stream().filter(voter -> voter.liveness() == Liveness.ALIVE).toList();
+      boolean hasMajority = liveVoters.size() >= voterIds.size() / 2;
+      for (Member voter : hasMajority && !includesSuspects ? liveVoters : voters) {
         int brokerId = voter.getBrokerId();
         if (voter.liveness() == Liveness.ALIVE) {
           sample.awaitVoter(brokerId);
@@ -260,7 +265,7 @@ final class ShardClock {
         return;
       }
       if (voterIds.equals(group.getShardInfo().getVoterIdsList())) {
-        pingVoters();
+        pingVoters(/* includesSuspects= */ true);
       } else {
         sampleRequests.remove(this);
         takeSample(callback);
