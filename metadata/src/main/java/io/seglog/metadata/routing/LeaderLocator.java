@@ -36,6 +36,9 @@ final class LeaderLocator {
   /** A silent leader that gossip does not suspect is probably only slow. */
   private static final int UNSUSPECTED_PROBE_TICKS = 40;
 
+  /** Gossip can be later than an election, so the first probes of any silence are closer. */
+  private static final int ELECTION_TICKS = 80;
+
   /** Limit, per outage, on the probes that follow a failed call without waiting for a tick. */
   private static final int MAX_EARLY_PROBE_COUNT = 3;
 
@@ -139,9 +142,11 @@ final class LeaderLocator {
   /** Called at each tick while an operation waits for the leader. */
   void runTick() {
     silentTickCount++;
+    int intervalTicks =
+        silentTickCount < ELECTION_TICKS ? SILENT_TICKS_BEFORE_PROBE : UNSUSPECTED_PROBE_TICKS;
     boolean needsProbe =
         !hasLeader()
-            || silentTickCount % UNSUSPECTED_PROBE_TICKS == 0
+            || silentTickCount % intervalTicks == 0
             || (silentTickCount >= SILENT_TICKS_BEFORE_PROBE && !isUnsuspected(leaderId));
     if (needsProbe
         && (silentTickCount < FAST_PROBE_TICKS || silentTickCount % SLOW_PROBE_TICKS == 0)) {
