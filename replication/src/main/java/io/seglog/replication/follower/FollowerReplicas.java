@@ -202,6 +202,12 @@ public final class FollowerReplicas {
     return replica != null && schedule.containsReplica(replica);
   }
 
+  /** Returns whether a segment was written just before its leader failed, or a client waits. */
+  public boolean isRecoveryUrgent(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica != null && replica.urgent;
+  }
+
   /** Returns whether this loop is still working through the segments of a failed leader. */
   public boolean hasRecoveryBacklog() {
     return schedule.hasBacklog();

@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
 final class SealProposal {
   private static final Logger LOG = LoggerFactory.getLogger(SealProposal.class);
 
+  /** At 2 s for each command, a shard that is silent for longer is down, and not only slow. */
+  private static final int MAX_URGENT_RETRY_COUNT = 4;
+
   private final LeaderContext context;
   private final LedRange range;
   private final SegmentId segmentId;
@@ -187,9 +190,10 @@ final class SealProposal {
       scheduleReplacement(command);
       range.refuseRequests(Failures.create(ErrorCode.RANGE_UNAVAILABLE, message));
     } else {
-      // The waiting clients are refused. One that returns makes the retry urgent again.
-      urgent = false;
-      mayBeSuperseded = failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
+      // The waiting clients are refused. One that returns makes the retry urgent again, but those
+      // of a recovery go on to wait at the other follower.
+      urgent = retryCount < MAX_URGENT_RETRY_COUNT && context.followers().isRecoveryUrgent(segmentId);
+      mayBeSuperseded = !urgent && failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
       context.scheduleRetry(retryCount++, () -> retryCommand(failure));
       range.refuseRequests(failure);
     }
