@@ -7,13 +7,14 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where the ranges that one data loop has most recently given up went. Producers learn of a move
- * only with their next append, which would otherwise wait for a shard that elects a leader. A route
- * may be outdated, so it only answers requests while the shard's own answer is late.
+ * Where the ranges that one data loop has most recently stopped leading or following went.
+ * Producers learn of a move only with their next append, which would otherwise wait for a shard that
+ * elects a leader or has a backlog. A route may be outdated, so it only answers requests while the
+ * shard's own answer is late.
  */
 final class FormerRoutes {
-  /** About 200 KiB of heap. */
-  private static final int MAX_ROUTE_COUNT = 1024;
+  /** About 400 KiB of heap. */
+  private static final int MAX_ROUTE_COUNT = 2048;
 
   private final SequencedMap<RangeId, Route> routesByRange = new LinkedHashMap<>();
 
