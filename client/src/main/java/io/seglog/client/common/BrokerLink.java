@@ -218,9 +218,8 @@ public class BrokerLink {
 
   /**
    * Records that this link's broker is a follower of the unavailable {@code leaderLink}. All
-   * clients of that leader arrive at once, so it may be silent for seconds. Leaving it would add
-   * connections and gain nothing, because a segment cannot be recovered without both of its
-   * followers.
+   * clients of that leader arrive at once, so it may be silent for seconds. Leaving it would only
+   * add connections, unless gossip suspects it from the start.
    */
   final void substituteFor(BrokerLink leaderLink) {
     replacedLink = leaderLink;
@@ -315,7 +314,8 @@ public class BrokerLink {
     }
     lastLongSilenceNanos = getNanoTime();
     boolean substitutes = silentTicks < SUBSTITUTE_LIMIT_TICKS && isSubstitute();
-    if (substitutes && !servesOtherRanges) {
+    // A follower that was away before its leader failed has left the recovery to the other one.
+    if (substitutes && !servesOtherRanges && silentTicks != MIN_SILENCE_LIMIT_TICKS) {
       return;
     }
     if (!substitutes && silentTicks >= computeLimitTicks()) {

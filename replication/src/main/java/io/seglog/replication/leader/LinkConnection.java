@@ -70,6 +70,10 @@ final class LinkConnection {
   private long silentTicks;
   private long ticksSinceProgress;
   private long ticksSinceFrame;
+
+  /** Ticks without an acknowledged entry, in which appends waited for this follower alone. */
+  private long soleStallTicks;
+
   private boolean throttling;
   private boolean established;
   private boolean closed;
@@ -193,6 +197,7 @@ final class LinkConnection {
       acknowledgedEntryCount++;
       unacknowledgedBytes -= entry.getBatchBytes();
       ticksSinceProgress = 0;
+      soleStallTicks = 0;
       entry.onAcknowledged(link);
     }
     completeRoundTrips(pingCount);
@@ -260,6 +265,10 @@ final class LinkConnection {
             : timeouts.getFollowerSilenceTicks();
     if (++silentTicks >= silenceLimitTicks * slowdown) {
       return "it is silent";
+    }
+    if (soleEntryCount > acknowledgedEntryCount
+        && ++soleStallTicks >= timeouts.getFollowerSilenceTicks() * slowdown) {
+      return "appends wait for it or for the local disk, and none has committed";
     }
     if (acknowledgedEntryCount < timedEntryCount) {
       reportRoundTrip();

@@ -20,8 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One follower of an active segment is cut off, and then another replica fails or leaves. */
 class TwoCopyFailureTest {
-  /** Includes the client's timeout of 3 s for a first connection to the absent follower. */
-  private static final Duration MAX_CLIENT_STALL = Duration.ofSeconds(4);
+  private static final Duration MAX_CLIENT_STALL = Duration.ofSeconds(2);
 
   private final ClusterFixture fixture = ClusterFixture.createWithFewVotingReplicas(2);
   private final List<SimulatedBroker> replicas = fixture.listActiveReplicas();
