@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Pipelines the leader's entries, or streams its snapshot, to one other member. */
 final class Replicator {
+  private static final int LEARNER_PART_COUNT = 8;
+
+  /** Gives a learner at least 8 KiB per round trip with the broker's options. */
+  private static final int MAX_WINDOW_DIVISOR = 256;
+
   final ReplyWatermark durableIndexes = new ReplyWatermark();
   final ReplyWatermark readRounds = new ReplyWatermark();
 
@@ -105,10 +110,12 @@ final class Replicator {
           readRound);
       dueChunk = null;
     }
-    while (!needsSnapshot()
-        && sentIndex < log.getLastIndex()
-        && log.getSizeBytes(windowStartIndex, sentIndex) < local.options.getMaxInFlightBytes()) {
-      sendNextEntries(readRound);
+    if (!needsSnapshot() && sentIndex < log.getLastIndex()) {
+      long windowBytes = computeWindowBytes();
+      while (sentIndex < log.getLastIndex()
+          && log.getSizeBytes(windowStartIndex, sentIndex) < windowBytes) {
+        sendNextEntries(Math.min(windowBytes, local.options.maxAppendBytes()), readRound);
+      }
     }
     if (heartbeatDue) {
       // The follower rejects this position if an earlier request was lost.
@@ -169,8 +176,22 @@ final class Replicator {
     return snapshot.createNextChunk(rejection);
   }
 
-  private void sendNextEntries(long readRound) {
-    long lastIndex = log.findBatchEndIndex(sentIndex, local.options.maxAppendBytes());
+  /**
+   * A member applies committed entries in the task that receives them. No commit waits for a
+   * learner, so it gets a long log in parts, between which its broker serves appends.
+   */
+  private long computeWindowBytes() {
+    long maxBytes = local.options.getMaxInFlightBytes();
+    if (Configurations.isVoter(log.getConfiguration(), followerId)) {
+      return maxBytes;
+    }
+    long missingBytes = log.getSizeBytes(sentIndex, log.getLastIndex());
+    return Math.clamp(
+        missingBytes / LEARNER_PART_COUNT, Math.ceilDiv(maxBytes, MAX_WINDOW_DIVISOR), maxBytes);
+  }
+
+  private void sendNextEntries(long maxBytes, long readRound) {
+    long lastIndex = log.findBatchEndIndex(sentIndex, maxBytes);
     sendRequest(
         AppendEntriesRequest.newBuilder()
             .setPreviousPosition(log.getPosition(sentIndex))

@@ -314,7 +314,8 @@ final class RangeSweeper {
               (committedBytes - lastRegroupBytes) / BYTES_PER_REGROUP_ROLL,
               elapsedSeconds / SETTLED_SWEEP_SECONDS,
               elapsedSeconds * MAX_REGROUP_ROLLS_PER_SECOND);
-      if (dueRolls.isEmpty() && rollCount > 0) {
+      // Around an outage the current pair is about to change, and the shards have a backlog.
+      if (dueRolls.isEmpty() && rollCount > 0 && !context.pipeline().hasUnsettledLink()) {
         lastRegroupSeconds = context.getSeconds();
         lastRegroupBytes = committedBytes;
         regroupedRanges.stream()

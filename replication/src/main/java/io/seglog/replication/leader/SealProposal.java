@@ -192,7 +192,8 @@ final class SealProposal {
     } else {
       // The waiting clients are refused. One that returns makes the retry urgent again, but those
       // of a recovery go on to wait at the other follower.
-      urgent = retryCount < MAX_URGENT_RETRY_COUNT && context.followers().isRecoveryUrgent(segmentId);
+      urgent =
+          retryCount < MAX_URGENT_RETRY_COUNT && context.followers().isRecoveryUrgent(segmentId);
       mayBeSuperseded = !urgent && failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
       context.scheduleRetry(retryCount++, () -> retryCommand(failure));
       range.refuseRequests(failure);

@@ -17,8 +17,7 @@ class FailoverCostTest {
 
   private static final Duration MAX_SINGLE_OUTAGE_STALL = Duration.ofMillis(1500);
 
-  /** The target is 100 ms. The burst of recoveries misses it: see docs/known-issues.md. */
-  private static final Duration MAX_OTHER_STALL = Duration.ofMillis(250);
+  private static final Duration MAX_OTHER_STALL = Duration.ofMillis(100);
 
   /** Load balancing starts to refill the returned brokers after 30 s, at one roll per move. */
   private static final int SETTLING_SECONDS = 25;
