@@ -11,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 public interface ShardMap {
   int NO_SHARD_ID = -1;
 
-  /** Returns all shards in id order, or an empty list until their intervals cover every hash. */
+  /**
+   * Returns all shards in id order, or an empty list until their intervals cover every hash. A child
+   * counts only while its parent lists it, so no intervals overlap. The ids may have gaps.
+   */
   List<ShardInfo> listShards();
 
   @Nullable ShardInfo findShard(int shardId);

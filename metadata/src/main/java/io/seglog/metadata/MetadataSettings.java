@@ -33,6 +33,15 @@ public final class MetadataSettings {
           1,
           Integer.MAX_VALUE,
           "Number of ranges beyond which a shard refuses new ones.");
+  public static final Setting<Integer> SPLIT_RANGES =
+      Setting.ofInteger(
+          "metadata.split.ranges", 16_384, 1, Integer.MAX_VALUE, "Number of ranges beyond which a shard splits.");
+  public static final Setting<Long> SPLIT_BYTES =
+      Setting.ofBytes(
+          "metadata.split.bytes",
+          "48MiB",
+          "1KiB",
+          "Memory for topics, segments, producer state and groups beyond which a shard splits.");
   public static final Setting<Long> SHARD_MAX_OFFSET_BYTES =
       Setting.ofBytes(
           "metadata.shard.max.offset.bytes",
@@ -78,7 +87,7 @@ public final class MetadataSettings {
           QUEUE_BYTES,
           CACHE_BYTES,
           STATE_BYTES,
-          SHARD_MAX_RANGES,
+          SHARD_MAX_RANGES, SPLIT_RANGES, SPLIT_BYTES,
           SHARD_MAX_OFFSET_BYTES,
           SHARD_MAX_REGISTER_BYTES,
           REGISTER_PRINCIPAL_PERCENT);

@@ -1,5 +1,8 @@
 package io.seglog.protocol;
 
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.SplitShardRequest;
+
 import io.seglog.protocol.message.AccessDescription;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
@@ -67,6 +70,10 @@ public final class OperatorMethods {
           MessageType.UPLOAD_SHARD_BACKUP,
           ShardBackupChunk.parser(),
           UploadShardBackupResponse.parser());
+
+  /** Idempotent. Returns the child once both halves serve their topics. */
+  public static final RpcMethod<SplitShardRequest, ShardInfo> SPLIT_SHARD =
+      new RpcMethod<>(MessageType.SPLIT_SHARD, SplitShardRequest.parser(), ShardInfo.parser());
 
   /** Asks every broker. */
   public static final RpcMethod<UsageRequest, UsageReport> GET_USAGE =

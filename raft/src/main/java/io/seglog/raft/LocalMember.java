@@ -91,6 +91,10 @@ final class LocalMember {
         : getRecoveryState();
   }
 
+  boolean hasRecoveredBefore(long index) {
+    return getRecoveryState() == RecoveryState.RECOVERED && committedRejoinIndex < index;
+  }
+
   void skipRecovery() {
     rejoined = true;
     committedRejoinIndex = 0;

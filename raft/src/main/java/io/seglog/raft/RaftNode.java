@@ -64,6 +64,11 @@ public final class RaftNode {
     local.skipRecovery();
   }
 
+  /** Returns whether this incarnation is recovered, and older than the entry at {@code index}. */
+  public boolean hasRecoveredBefore(long index) {
+    return local.hasRecoveredBefore(index);
+  }
+
   public long getTerm() {
     return local.getTerm();
   }

@@ -54,6 +54,23 @@ public record StoredState(RaftRecord checkpoint, RaftSnapshot snapshot) {
         : hardState.toBuilder().setTerm(minTerm).clearVote().build();
   }
 
+  /** Returns whether this member has no log, and no sign of having had one. */
+  public boolean isUnused() {
+    HardState hardState = checkpoint.getHardState();
+    return !hasLog() && !hardState.hasVoteFloor() && !hardState.hasDamagedLogEnd();
+  }
+
+  /** Makes an {@linkplain #isUnused unused} member a founding voter that keeps its term and vote. */
+  public StoredState withFoundingSnapshot(RaftSnapshot foundingSnapshot) {
+    var log = new RaftLog();
+    log.resetTo(foundingSnapshot);
+    HardState hardState =
+        raiseTerm(checkpoint.getHardState(), foundingSnapshot.lastPosition().getTerm()).toBuilder()
+            .setComplete(true)
+            .build();
+    return new StoredState(log.createCheckpoint(hardState), foundingSnapshot);
+  }
+
   /** Returns whether there is an entry or a snapshot. */
   public boolean hasLog() {
     return checkpoint.getEntriesCount() > 0

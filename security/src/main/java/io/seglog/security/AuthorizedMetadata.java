@@ -19,7 +19,7 @@ record AuthorizedMetadata(MetadataService metadata, TopicAuthorizer authorizer, 
   public void submitOperation(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
     if (operation.hasListTopics()) {
-      listTopics(operation.getListTopics(), timeoutNanos, callback);
+      listTopics(operation, timeoutNanos, callback);
     } else {
       authorizer.authorizeOperation(
           operation,
@@ -31,9 +31,10 @@ record AuthorizedMetadata(MetadataService metadata, TopicAuthorizer authorizer, 
 
   /** A caller continues after the last name of a page, so only the final page may be empty. */
   private void listTopics(
-      ListTopics request, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+ListTopics request = operation.getListTopics();
     metadata.submitOperation(
-        Operation.newBuilder().setListTopics(request.toBuilder().clearLimit()).build(),
+        operation.toBuilder().setListTopics(request.toBuilder().clearLimit()).build(),
         timeoutNanos,
         Result.forwardFailure(
             callback,
@@ -45,7 +46,7 @@ record AuthorizedMetadata(MetadataService metadata, TopicAuthorizer authorizer, 
               if (page.getTopicsCount() == 0 && page.getHasMore()) {
                 String lastName = result.getTopicPage().getTopicsList().getLast().getName();
                 listTopics(
-                    request.toBuilder().setAfterName(lastName).build(), timeoutNanos, callback);
+                    operation.toBuilder().setListTopics(request.toBuilder().setAfterName(lastName)).build(), timeoutNanos, callback);
               } else {
                 callback.accept(
                     Result.ofValue(OperationResult.newBuilder().setTopicPage(page).build()));

@@ -1,5 +1,8 @@
 package io.seglog.server;
 
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.metadata.admin.ShardSplitHandler;
+
 import io.seglog.kafka.KafkaListener;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
@@ -190,6 +193,8 @@ final class BrokerStartup {
         .addGenerationListener(controlEnvironment.eventLoop(), _ -> audit.auditNow());
     OperatorServices.startServices(broker);
     ShardRecoveryService.startServices(broker);
+    ControlLoop shardLoop = broker.controlLoop();
+    shardLoop.rpc().registerMethod(OperatorMethods.SPLIT_SHARD, new ShardSplitHandler(shardLoop.router(), shardLoop.membership().getShardMap())::handleRequest);
     UsageServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));

@@ -20,12 +20,14 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code seglog shard}. */
-@Command(description = "Inspects, backs up and recovers the metadata shards.")
+@Command(description = "Inspects, splits, backs up and recovers the metadata shards.")
 public final class ShardCommand {
   record ShardRow(
-      int id, @Nullable Integer leader, List<Integer> voters, long term, int generation) {}
+      int id, @Nullable Integer leader, List<Integer> voters, long term, int generation, String share) {}
 
-  private final Terminal terminal;
+  record SplitResult(int id, int childId) {}
+
+private final Terminal terminal;
 
   public ShardCommand(Terminal terminal) {
     this.terminal = terminal;
@@ -63,6 +65,27 @@ public final class ShardCommand {
       ClusterBackup.Report report = new ClusterBackup(admin, outputDirectory).writeFiles();
       terminal.printResult(options.json, report, report.formatSummary());
       CommandException.requireCompleteOutput(report.describeFailures());
+}
+}
+
+@Command(
+      name = "split",
+      description = {
+        "Gives half of a shard's topics and groups to a new shard. No records move.",
+        "Returns when both halves serve their topics."
+      },
+      footer = "  seglog shard split 5")
+  void splitShard(
+      @Parameters(paramLabel = "ID", converter = Converters.Index.class, description = "Shard id.")
+          int shardId,
+      @Mixin ClientOptions options) {
+    try (SeglogClient client = options.connectClient()) {
+      Admin admin = client.getAdmin();
+      int childId = admin.splitShard(getShard(admin, shardId)).join().getShardId();
+      terminal.printResult(
+          options.json,
+          new SplitResult(shardId, childId),
+          "Split shard %d into shards %d and %d.".formatted(shardId, shardId, childId));
     }
   }
 
@@ -166,7 +189,7 @@ public final class ShardCommand {
         shard.getShardId(),
         shard.hasLeaderId() ? shard.getLeaderId() : null,
         shard.getVoterIdsList(),
-        shard.getTerm(),
-        shard.getGeneration());
+        shard.getTerm(), shard.getGeneration(),
+        "1/" + Math.round((Integer.MAX_VALUE + 1.0) / (shard.getLastHash() + 1.0 - shard.getFirstHash())));
   }
 }

@@ -1,5 +1,7 @@
 package io.seglog.client.admin;
 
+import io.seglog.protocol.message.ShardInfo;
+
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -281,6 +283,14 @@ public final class Admin {
   /** Sends one chunk of a backup to the broker that {@link #recoverShard} has named. */
   public CompletableFuture<UploadShardBackupResponse> uploadShardBackup(ShardBackupChunk chunk) {
     return loop.submitOperation(callback -> getCore().uploadShardBackup(chunk, callback));
+  }
+
+  /**
+   * Halves the interval that {@code shard}, a value from {@link #describeCluster}, had. Returns the
+   * new shard once both halves serve their topics. Repeating the call splits nothing further.
+   */
+  public CompletableFuture<ShardInfo> splitShard(ShardInfo shard) {
+    return loop.submitOperation(callback -> getCore().splitShard(shard, callback));
   }
 
   /** Resumes the retention and compaction that the recovery of a shard has suspended. */

@@ -1,5 +1,8 @@
 package io.seglog.client.admin;
 
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.SplitShardRequest;
+
 import com.google.protobuf.MessageLite;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.ControlClient;
@@ -418,6 +421,11 @@ public final class AdminCore {
   public void uploadShardBackup(
       ShardBackupChunk chunk, Consumer<Result<UploadShardBackupResponse>> callback) {
     control.call(OperatorMethods.UPLOAD_SHARD_BACKUP, chunk, timeoutNanos, callback);
+}
+
+  public void splitShard(ShardInfo shard, Consumer<Result<ShardInfo>> callback) {
+    var request = SplitShardRequest.newBuilder().setShardId(shard.getShardId()).setIntervalEpoch(shard.getIntervalEpoch());
+    control.call(OperatorMethods.SPLIT_SHARD, request.build(), timeoutNanos, callback);
   }
 
   public void resumeShardCleanup(ResumeCleanup request, Consumer<Result<Empty>> callback) {

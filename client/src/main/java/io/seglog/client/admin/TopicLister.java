@@ -1,5 +1,7 @@
 package io.seglog.client.admin;
 
+import io.seglog.protocol.message.ShardInfo;
+
 import io.seglog.client.common.ControlClient;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
@@ -67,31 +69,31 @@ final class TopicLister {
 
   private void listShards(DescribeClusterResponse cluster) {
     remainingShardCount = cluster.getShardsCount();
-    cluster.getShardsList().forEach(shard -> requestPage(shard.getShardId(), ""));
+    cluster.getShardsList().forEach(shard -> requestPage(shard, ""));
   }
 
-  private void requestPage(int shardId, String afterName) {
+  private void requestPage(ShardInfo shard, String afterName) {
     var request =
         ListTopics.newBuilder()
-            .setShardId(shardId)
+            .setShardId(shard.getShardId())
             .setNamePrefix(namePrefix)
             .setAfterName(afterName)
             .setLimit(PAGE_TOPIC_COUNT);
     control.executeOperation(
-        Operation.newBuilder().setListTopics(request),
+        Operation.newBuilder().setListTopics(request).setIntervalEpoch(shard.getIntervalEpoch()),
         Math.min(timeoutNanos, MAX_PAGE_TIMEOUT_NANOS),
-        result -> handlePage(shardId, result.map(OperationResult::getTopicPage)));
+        result -> handlePage(shard, result.map(OperationResult::getTopicPage)));
   }
 
-  private void handlePage(int shardId, Result<TopicPage> page) {
+  private void handlePage(ShardInfo shard, Result<TopicPage> page) {
     if (page.isSuccess()) {
       topics.addAll(page.getValue().getTopicsList());
       if (page.getValue().getHasMore()) {
-        requestPage(shardId, page.getValue().getTopicsList().getLast().getName());
+        requestPage(shard, page.getValue().getTopicsList().getLast().getName());
         return;
       }
     } else if (Failures.isRetryable(page.getFailure())) {
-      unavailableShardIds.add(shardId);
+      unavailableShardIds.add(shard.getShardId());
     } else {
       definiteFailure = page.getFailure();
     }

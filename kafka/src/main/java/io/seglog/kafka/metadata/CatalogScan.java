@@ -53,10 +53,10 @@ final class CatalogScan {
 
   private static final long PAGE_DELAY_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
 
-  private record ReceivedPage(int shardId, TopicPage page) {}
+  private record ReceivedPage(ShardInfo shard, TopicPage page) {}
 
   /** The topics of a shard after {@code afterName}. */
-  private record Cursor(int shardId, String afterName) {}
+  private record Cursor(ShardInfo shard, String afterName) {}
 
   private final AdapterContext context;
   private final ShardMonitor shardMonitor;
@@ -111,7 +111,7 @@ final class CatalogScan {
   void scanShards(List<ShardInfo> shards) {
     shards.forEach(shard ->
         requestPage(
-            new Cursor(shard.getShardId(), ""), FIRST_PAGE_TOPIC_COUNT, FIRST_PAGE_ROUTE_COUNT));
+            new Cursor(shard, ""), FIRST_PAGE_TOPIC_COUNT, FIRST_PAGE_ROUTE_COUNT));
   }
 
   EncodedListing getListing() {
@@ -165,18 +165,18 @@ final class CatalogScan {
     runningPageCount++;
     var request =
         ListTopics.newBuilder()
-            .setShardId(cursor.shardId())
+            .setShardId(cursor.shard().getShardId())
             .setAfterName(cursor.afterName())
             .setLimit(topicCount)
             .setRouteLimit(canAddPartitions(routeCount) ? routeCount : 0);
     context
         .getMetadata()
         .submitOperation(
-            Operation.newBuilder().setListTopics(request).build(),
+            Operation.newBuilder().setListTopics(request).setIntervalEpoch(cursor.shard().getIntervalEpoch()).build(),
             ShardMonitor.LOOKUP_TIMEOUT_NANOS,
             result -> {
               if (result.isSuccess()) {
-                queuePage(new ReceivedPage(cursor.shardId(), result.getValue().getTopicPage()));
+                queuePage(new ReceivedPage(cursor.shard(), result.getValue().getTopicPage()));
               } else {
                 addUnavailableShard(cursor);
               }
@@ -193,14 +193,14 @@ final class CatalogScan {
 
   private void addNextPage() {
     ReceivedPage received = receivedPages.remove();
-    addPage(received.shardId(), received.page());
+    addPage(received.shard(), received.page());
     if (!receivedPages.isEmpty()) {
       context.getEventLoop().schedule(PAGE_DELAY_NANOS, this::addNextPage);
     }
   }
 
-  private void addPage(int shardId, TopicPage page) {
-    names.addNames(shardId, page.getTopicsList().stream().map(TopicSummary::getName).toList());
+  private void addPage(ShardInfo shard, TopicPage page) {
+    names.addNames(shard, page.getTopicsList().stream().map(TopicSummary::getName).toList());
     knownPartitionCount += page.getShardRangeCount();
     var unresolvedTopics = new ArrayList<TopicSummary>();
     for (TopicSummary topic : page.getTopicsList()) {
@@ -232,7 +232,7 @@ final class CatalogScan {
                 }),
         _ -> {
           if (page.getHasMore()) {
-            waitingCursors.add(new Cursor(shardId, page.getTopicsList().getLast().getName()));
+            waitingCursors.add(new Cursor(shard, page.getTopicsList().getLast().getName()));
           }
           completePage();
         });
@@ -286,9 +286,9 @@ final class CatalogScan {
   }
 
   private void addUnavailableShard(Cursor cursor) {
-    listing.addUnavailableShardId(cursor.shardId());
+    listing.addUnavailableShardId(cursor.shard().getShardId());
     MetadataResponseTopic marker =
-        describeUnavailableTopic(formatUnavailableShard(cursor.shardId()));
+        describeUnavailableTopic(formatUnavailableShard(cursor.shard().getShardId()));
     if (omitsRetriableErrors) {
       listing.recordOmittedError();
       marker.setErrorCode(Errors.NONE.code());
@@ -296,16 +296,16 @@ final class CatalogScan {
     addEntry(marker);
     // The shard's topics must not look deleted.
     var remainingNames =
-        new TreeSet<>(previousNames.listNamesAfter(cursor.shardId(), cursor.afterName()));
+        new TreeSet<>(previousNames.listNamesAfter(cursor.shard(), cursor.afterName()));
     remainingNames.forEach(name -> addEntry(describeUnavailableTopic(name)));
     List<Member> voters =
         context.broker().shardMap().listShards().stream()
-            .filter(shard -> hasRouteHints && shard.getShardId() == cursor.shardId())
+            .filter(shard -> hasRouteHints && shard.getShardId() == cursor.shard().getShardId())
             .flatMap(shard -> context.listLiveVoters(shard).stream())
             .toList();
     ListTopics request =
         ListTopics.newBuilder()
-            .setShardId(cursor.shardId())
+            .setShardId(cursor.shard().getShardId())
             .setAfterName(cursor.afterName())
             .setLimit(PAGE_TOPIC_COUNT)
             .setRouteLimit(PAGE_ROUTE_COUNT)
@@ -313,7 +313,7 @@ final class CatalogScan {
     Consumer<List<TopicSummary>> completeShard =
         groupTopics -> {
           // A group's topics may be deleted, so listings for other clients must not repeat them.
-          names.addNames(cursor.shardId(), List.copyOf(remainingNames));
+          names.addNames(cursor.shard(), List.copyOf(remainingNames));
           for (TopicSummary topic : groupTopics) {
             addErrorEntry(topic, remainingNames);
             addEntry(TopicDescriber.describeWithoutLeaders(topic));
@@ -321,10 +321,10 @@ final class CatalogScan {
           completePage();
         };
     new ReplicaListing(
-            context,
-            topics -> addRouteHints(cursor.shardId(), topics, remainingNames),
+            context, cursor.shard().getIntervalEpoch(),
+            topics -> addRouteHints(cursor.shard().getShardId(), topics, remainingNames),
             () -> {
-              if (hasRouteHints && !answeredShardIds.contains(cursor.shardId())) {
+              if (hasRouteHints && !answeredShardIds.contains(cursor.shard().getShardId())) {
                 new CoordinatorListing(context).listTopics(request, completeShard);
               } else {
                 completeShard.accept(List.of());

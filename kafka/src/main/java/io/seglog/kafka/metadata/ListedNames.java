@@ -1,5 +1,11 @@
 package io.seglog.kafka.metadata;
 
+import io.seglog.membership.ShardIntervals;
+import io.seglog.protocol.TopicNames;
+
+import java.util.LinkedHashMap;
+import io.seglog.protocol.message.ShardInfo;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,20 +17,24 @@ final class ListedNames {
   /** No topic name contains this. */
   private static final String SEPARATOR = " ";
 
-  private final Map<Integer, List<String>> pagesByShard = new HashMap<>();
+  private record Interval(int firstHash, int lastHash) {}
 
-  void addNames(int shardId, List<String> names) {
+  private final Map<Interval, List<String>> pagesByInterval = new LinkedHashMap<>();
+
+  void addNames(ShardInfo shard, List<String> names) {
     if (!names.isEmpty()) {
-      pagesByShard
-          .computeIfAbsent(shardId, _ -> new ArrayList<>())
+      pagesByInterval.computeIfAbsent(new Interval(shard.getFirstHash(), shard.getLastHash()), _ -> new ArrayList<>())
           .add(String.join(SEPARATOR, names));
     }
   }
 
-  List<String> listNamesAfter(int shardId, String afterName) {
-    return pagesByShard.getOrDefault(shardId, List.of()).stream()
+  /** {@code shard} may result from a split since the listing. */
+  List<String> listNamesAfter(ShardInfo shard, String afterName) {
+    return pagesByInterval.entrySet().stream()
+        .filter(entry -> entry.getKey().firstHash() <= shard.getLastHash() && entry.getKey().lastHash() >= shard.getFirstHash())
+        .flatMap(entry -> entry.getValue().stream())
         .flatMap(page -> Arrays.stream(page.split(SEPARATOR, -1)))
-        .filter(name -> name.compareTo(afterName) > 0)
+        .filter(name -> name.compareTo(afterName) > 0).filter(name -> ShardIntervals.ownsHash(shard, TopicNames.hashName(name)))
         .toList();
   }
 }

@@ -60,19 +60,19 @@ final class ShardScan<T> {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(Operations.SHARD_MAP_INCOMPLETE)));
     }
     runningShardCount = shards.size();
-    shards.forEach(shard -> requestPage(shard.getShardId(), null));
+    shards.forEach(shard -> requestPage(shard, null));
   }
 
-  private void requestPage(int shardId, @Nullable T lastItem) {
+  private void requestPage(ShardInfo shard, @Nullable T lastItem) {
     metadata.submitOperation(
-        query.requestFactory().createRequest(shardId, lastItem),
+        query.requestFactory().createRequest(shard.getShardId(), lastItem).toBuilder().setIntervalEpoch(shard.getIntervalEpoch()).build(),
         pageTimeoutNanos,
-        result -> handlePage(shardId, result));
+        result -> handlePage(shard, result));
   }
 
-  private void handlePage(int shardId, Result<OperationResult> result) {
+  private void handlePage(ShardInfo shard, Result<OperationResult> result) {
     if (result.isFailure()) {
-      unavailableShardIds.add(shardId);
+      unavailableShardIds.add(shard.getShardId());
     } else {
       List<T> page = query.itemExtractor().apply(result.getValue());
       items.addAll(page);
@@ -82,7 +82,7 @@ final class ShardScan<T> {
       }
       // If the limit cut off the page's last item, it would cut off the shard's later pages too.
       if (query.hasMore().test(result.getValue()) && items.contains(page.getLast())) {
-        requestPage(shardId, page.getLast());
+        requestPage(shard, page.getLast());
         return;
       }
     }

@@ -1,5 +1,10 @@
 package io.seglog.metadata.admin;
 
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicPage;
+
+import io.seglog.metadata.operation.Operations;
+
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
@@ -78,6 +83,8 @@ public final class TopicAdmin {
       environment
           .eventLoop()
           .execute(() -> callback.accept(Result.ofFailure(ErrorCode.NOT_AUTHORIZED, message)));
+    } else if (operation.hasListTopics() && !operation.hasIntervalEpoch()) {
+      listInitialInterval(operation, timeoutNanos, callback);
     } else if (operation.hasTrimRange()) {
       trimRange(operation.getTrimRange(), timeoutNanos, callback);
     } else {
@@ -151,10 +158,24 @@ public final class TopicAdmin {
             },
             result -> result.getGroupTopicPage().getEntriesList(),
             result -> result.getGroupTopicPage().getHasMore(),
-            Comparator.comparing((GroupTopicSummary entry) -> entry.getKey().getGroup())
-                .thenComparing(entry -> TopicId.fromKey(entry.getKey().getTopicId())));
+            Operations.GROUP_TOPIC_ORDER);
     new ShardScan<>(metadata, query, limit, timeoutNanos, callback)
         .scanShards(shardMap.listShards(), environment.eventLoop());
+  }
+
+  /**
+   * A client before 0.4 pages through the shards that it knew at its start. With the initial
+   * intervals, it gets each topic once, whichever splits it has seen.
+   */
+  private void listInitialInterval(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    ShardInfo shard = shardMap.findShard(operation.getListTopics().getShardId());
+    if (shard != null && shard.hasParentShardId()) {
+      var emptyPage = OperationResult.newBuilder().setTopicPage(TopicPage.getDefaultInstance());
+      environment.eventLoop().execute(() -> callback.accept(Result.ofValue(emptyPage.build())));
+    } else {
+      metadata.submitOperation(operation.toBuilder().setIntervalEpoch(0).build(), timeoutNanos, callback);
+    }
   }
 
   private void trimRange(

@@ -18,4 +18,4 @@ record HostingContext(
     PeerTransport transport,
     Membership membership,
     ShardMap shardMap,
-    HostingMetrics metrics) {}
+    HostingMetrics metrics, ChildFounder childFounder) {}

@@ -37,8 +37,22 @@ public final class HostingSettings {
           "A shard replica replaces its Raft log with a snapshot when the log exceeds both this"
               + " size and about that of the previous snapshot.");
 
+  public static final Setting<Boolean> AUTOMATIC_SPLITS =
+      Setting.ofBoolean(
+          "shard.split.automatic",
+          false,
+          "Whether a shard splits when it outgrows `metadata.split.ranges` or"
+              + " `metadata.split.bytes`, or when the cluster outgrows its shard count.");
+  public static final Setting<Long> SPLIT_INTERVAL =
+      Setting.ofNanos(
+          "shard.split.interval",
+          "10s",
+          "100ms",
+          "Minimum time between two automatic splits that one broker starts. A split also waits"
+              + " for a random time with this mean.");
+
   public static final List<Setting<?>> ALL =
-      List.of(ELECTION_TIMEOUT, REPLACEMENT_DELAY, REBALANCE_INTERVAL, MIN_COMPACTION_BYTES);
+      List.of( AUTOMATIC_SPLITS, SPLIT_INTERVAL,ELECTION_TIMEOUT, REPLACEMENT_DELAY, REBALANCE_INTERVAL, MIN_COMPACTION_BYTES);
 
   private HostingSettings() {}
 }

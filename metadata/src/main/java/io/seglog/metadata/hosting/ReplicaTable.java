@@ -91,7 +91,7 @@ final class ReplicaTable implements RaftStore.Owner {
             new PeerTransport(rpcNode, membership, this::onBrokerStopped),
             membership,
             shardMap,
-            new HostingMetrics(environment.metrics()));
+            new HostingMetrics(environment.metrics()), new ChildFounder(this));
   }
 
   HostingContext getContext() {
@@ -140,13 +140,30 @@ final class ReplicaTable implements RaftStore.Owner {
 
   /** Replaces the local replica by a founding voter. The snapshot's rename is the atomic step. */
   void foundGeneration(int shardId, RaftSnapshot snapshot, Runnable onDurable) {
-    removeReplica(shardId, "a recovery replaced it");
-    tombstonesByShard.remove(shardId);
-    StoredState founding = StoredState.createFounding(snapshot);
-    context.store().writeSnapshot(shardId, snapshot);
-    context.store().writeRecord(shardId, founding.checkpoint(), onDurable);
     // The request names this process, so no earlier one has acted in this generation.
-    startReplica(shardId, founding).updateNode(RaftNode::skipRecovery);
+    replaceReplica(shardId, "a recovery replaced it", StoredState.createFounding(snapshot), onDurable)
+        .updateNode(RaftNode::skipRecovery);
+  }
+
+  ShardReplica<?> replaceReplica(int shardId, String reason, StoredState founding, Runnable onDurable) {
+    removeReplica(shardId, reason);
+    tombstonesByShard.remove(shardId);
+    context.store().writeSnapshot(shardId, founding.snapshot());
+    context.store().writeRecord(shardId, founding.checkpoint(), onDurable);
+    return startReplica(shardId, founding);
+  }
+
+  /** Returns the term and vote of a shard, or null if this broker has had its log. */
+  @Nullable StoredState findUnusedState(int shardId) {
+    ShardReplica<?> replica = replicasByShard.get(shardId);
+    if (replica != null && replica.getNode().getLastIndex() > 0) {
+      return null;
+    }
+    StoredState state =
+        replica != null
+            ? new StoredState(replica.getNode().createCheckpoint(), RaftSnapshot.EMPTY)
+            : tombstonesByShard.getOrDefault(shardId, StoredState.EMPTY);
+    return state.isUnused() ? state : null;
   }
 
   /** Starts the stored replicas. Blocks. */
@@ -205,6 +222,7 @@ final class ReplicaTable implements RaftStore.Owner {
     context.transport().onTick();
     for (int shardId : List.copyOf(replicasByShard.keySet())) {
       discardOlderLog(shardId, getNewestFoundingTerm(shardId));
+      discardOrphan(shardId);
     }
     // An election would add to the congestion that made the leader late.
     boolean isFollowerTick = tick % context.membership().getFailoverSlowdown() == 0;
@@ -277,7 +295,7 @@ final class ReplicaTable implements RaftStore.Owner {
   }
 
   /** The logs of two generations share no entry, not even a committed one. */
-  private void discardOlderLog(int shardId, long foundingTerm) {
+  void discardOlderLog(int shardId, long foundingTerm) {
     if (hasOlderLog(shardId, foundingTerm) && !context.store().hasFailed()) {
       LOG.warn(
           "Deleting the replica of shard {}, which generation {} has replaced",
@@ -288,12 +306,27 @@ final class ReplicaTable implements RaftStore.Owner {
     }
   }
 
+  /** A recovery from a log that lacks a split gives the child's interval back to its ancestor. */
+  private void discardOrphan(int shardId) {
+    ShardReplica<?> replica = replicasByShard.get(shardId);
+    if (replica == null || !replica.getShardInfo().hasParentShardId()) {
+      return;
+    }
+    ShardInfo child = replica.getShardInfo();
+    ShardInfo owner = context.shardMap().findShardByHash(child.getFirstHash());
+    if (owner != null
+        && owner.getShardId() != shardId
+        && FoundingTerms.getFoundingTerm(owner.getTerm()) > child.getSplitTerm()) {
+      discardOlderLog(shardId, FoundingTerms.getFoundingTerm(owner.getTerm()));
+    }
+  }
+
   private void handleMessage(MemberId sender, ShardMessage message) {
     if (message.hasRaft() && !admitRaftMessage(sender, message.getShardId(), message.getRaft())) {
       return;
     }
     ShardReplica<?> replica = replicasByShard.get(message.getShardId());
-    if (replica == null && startsReplica(message)) {
+    if (replica == null && !context.childFounder().isFounding(message.getShardId()) && startsReplica(message)) {
       StoredState tombstone = tombstonesByShard.remove(message.getShardId());
       replica =
           startReplica(message.getShardId(), tombstone != null ? tombstone : StoredState.EMPTY);

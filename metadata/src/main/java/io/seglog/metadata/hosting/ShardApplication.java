@@ -1,5 +1,7 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.protocol.message.ShardInfo;
+
 import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,6 +34,17 @@ public interface ShardApplication<R> {
 
   /** Replaces the state with the chunks from {@link #captureSnapshot}. */
   void restoreSnapshot(List<ByteString> chunks);
+
+  /**
+   * Removes the state of {@code child}, whose interval {@link ShardGroup#getShardInfo} no longer
+   * includes. The result encodes the child's first snapshot, as that of {@link #captureSnapshot}.
+   */
+  Supplier<List<ByteString>> splitState(ShardInfo child);
+
+  /** Returns whether the state has outgrown one shard. */
+  default boolean needsSplit() {
+    return false;
+  }
 
   /** Called when {@link ShardGroup#isLeader} changes. */
   void onLeadershipChange(boolean isLeader);

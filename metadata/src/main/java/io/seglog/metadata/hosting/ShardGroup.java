@@ -36,6 +36,9 @@ public interface ShardGroup<R> {
    */
   void awaitReadIndex(Consumer<Result<Empty>> callback);
 
+  /** Appends the entry that splits this shard, unless its members or its interval are changing. */
+  Result<Empty> proposeSplit();
+
   /** Runs {@code action} inline. An exception from it stops this replica, and not the broker. */
   void runGuarded(Runnable action);
 }

@@ -42,7 +42,7 @@ import java.util.function.Consumer;
  * connection per peer. Serves INITIALIZE_CLUSTER and DESCRIBE_SHARD_REPLICAS.
  */
 public final class ShardHost {
-  private static final int SUPERVISION_TICKS = 5;
+  static final int SUPERVISION_TICKS = 5;
   private static final int HANDOVER_TIMEOUT_TICKS = 20;
 
   private record Handover(long deadlineTick, Consumer<Result<Empty>> callback) {}
@@ -51,6 +51,7 @@ public final class ShardHost {
   private final HostingContext context;
   private final ShardSupervisor supervisor;
   private final GenerationInstaller installer;
+private final ShardSplitter splitter;
   private final InitializationUpgrade upgrade;
   private final Deque<Handover> handovers = new ArrayDeque<>();
   private long tick;
@@ -72,7 +73,8 @@ public final class ShardHost {
             environment.random(),
             Math.ceilDiv(settings.getValue(HostingSettings.REPLACEMENT_DELAY), tickNanos),
             Math.ceilDiv(settings.getValue(HostingSettings.REBALANCE_INTERVAL), tickNanos));
-    upgrade = new InitializationUpgrade(initialization, context.shardMap(), environment.random());
+    splitter = new ShardSplitter(context, settings, tickNanos);
+upgrade = new InitializationUpgrade(initialization, context.shardMap(), environment.random());
     environment.eventLoop().scheduleRepeating(tickNanos, this::onTick);
     Metrics metrics = environment.metrics();
     metrics.registerGauge(
@@ -234,7 +236,7 @@ public final class ShardHost {
     replicas.onTick(tick, lowPriority);
     logBytes =
         replicas.getReplicas().stream()
-            .mapToLong(replica -> replica.getNode().getLogSizeBytes())
+            .mapToLong(ShardReplica::getLogSizeBytes)
             .sum();
     if (tick % SUPERVISION_TICKS == 0) {
       List<LedShard> ledShards = listLedShards();
@@ -242,8 +244,10 @@ public final class ShardHost {
       if (lowPriority) {
         supervisor.transferAllLeadership(ledShards);
       }
-      supervisor.superviseShards(ledShards, tick);
+      
+supervisor.superviseShards(ledShards, tick);
       upgrade.runStep(ledShards);
+splitter.superviseSplits(replicas.getReplicas(), tick);
     }
     completeHandovers();
   }

@@ -1,5 +1,7 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.membership.ShardIntervals;
+
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
@@ -59,7 +61,8 @@ final class ShardReplica<R> implements ShardGroup<R> {
   /** Present while the application is told that it leads. */
   private @Nullable LeaderRequests<R> leaderRequests;
 
-  private @Nullable String stopReason;
+  private @Nullable RetainedChild retainedChild;
+private @Nullable String stopReason;
   private long publishedRevision;
 
   private ShardReplica(
@@ -134,6 +137,21 @@ final class ShardReplica<R> implements ShardGroup<R> {
     }
   }
 
+  @Override
+  public Result<Empty> proposeSplit() {
+    flushTask.requestRun();
+    return ShardSplitter.proposeSplit(context, node);
+  }
+
+  boolean needsSplit() {
+    return application != null && application.needsSplit();
+  }
+
+  /** Includes a retained child. */
+  long getLogSizeBytes() {
+    return node.getLogSizeBytes() + (retainedChild == null ? 0 : retainedChild.getSizeBytes());
+  }
+
   int getShardId() {
     return shardId;
   }
@@ -189,8 +207,8 @@ final class ShardReplica<R> implements ShardGroup<R> {
     endLeadership();
     if (application != null) {
       runGuarded(application::close);
-      application = null;
-    }
+      application = null; }
+retainedChild = null;
   }
 
   /** Returns the leader of the term for which the application was told that it leads. */
@@ -227,7 +245,9 @@ final class ShardReplica<R> implements ShardGroup<R> {
     // Only a leader appends to the founding entry.
     if (node.getLastIndex() > 1 && context.shardMap().findShard(shardId) == null) {
       Configuration configuration = node.getConfiguration();
-      ShardInfo.Builder info = ClusterPlans.decodeInterval(configuration).toBuilder();
+      ShardInfo newest = ClusterPlans.decodeInterval(configuration);
+      // The last split may be uncommitted.
+      ShardInfo.Builder info = (newest.getRetainsChild() ? ShardIntervals.revertSplit(newest) : newest).toBuilder();
       configuration.getVotersList().forEach(voter -> info.addVoterIds(voter.getBrokerId()));
       context.shardMap().mergeShard(info.build());
     }
@@ -263,7 +283,34 @@ final class ShardReplica<R> implements ShardGroup<R> {
   private void restoreApplication(RaftSnapshot snapshot) {
     endLeadership();
     view.applyConfiguration(snapshot.lastPosition(), snapshot.configuration());
-    getApplication().restoreSnapshot(snapshot.chunks());
+    RetainedChild child = getShardInfo().getRetainsChild() ? new RetainedChild(snapshot.chunks()) : null;
+    retainedChild = null;
+    getApplication().restoreSnapshot(child == null ? snapshot.chunks() : child.removeFrom(snapshot.chunks()));
+    if (child != null) {
+      retainChild(child, snapshot.lastPosition());
+    }
+  }
+
+  /** Moves the upper half of the state to a child at the first configuration that names it. */
+  private void applyInterval(LogPosition position, Configuration configuration) {
+    ShardInfo shard = getShardInfo();
+    if (!shard.getRetainsChild()) {
+      retainedChild = null;
+    } else if (retainedChild == null) {
+      ShardInfo child = ShardIntervals.describeChild(shard, shard.getSplitsList().getLast());
+      retainChild(
+          new RetainedChild(position, configuration, child, getApplication().splitState(child)),
+          position);
+    }
+  }
+
+  private void retainChild(RetainedChild child, LogPosition appliedPosition) {
+    retainedChild = child;
+    // A replica without a leader publishes nothing else, and the child may elect one.
+    if (node.findLeaderId() == null || node.getTerm() != appliedPosition.getTerm()) {
+      context.shardMap().mergeShard(view.describeAppliedState());
+    }
+    context.childFounder().foundChild(child, node.hasRecoveredBefore(child.getPosition().getIndex()));
   }
 
   private ShardApplication<R> getApplication() {
@@ -353,6 +400,9 @@ final class ShardReplica<R> implements ShardGroup<R> {
       }
       view.applyEntry(index, entry);
       ShardApplication<R> currentApplication = getApplication();
+      if (entry.hasConfiguration()) {
+        applyInterval(LogPositions.create(entry.getTerm(), index), entry.getConfiguration());
+      }
       if (entry.hasCommand()) {
         R result = currentApplication.applyCommand(entry.getCommand());
         if (leaderRequests != null) {
@@ -364,12 +414,13 @@ final class ShardReplica<R> implements ShardGroup<R> {
     @Override
     public void encodeSnapshot(Consumer<List<ByteString>> callback) {
       Supplier<List<ByteString>> encoder = getApplication().captureSnapshot();
+RetainedChild child = retainedChild;
       EventLoop eventLoop = context.environment().eventLoop();
       context
           .snapshotWorker()
           .execute(() -> {
             try {
-              List<ByteString> chunks = encoder.get();
+              List<ByteString> chunks = child == null ? encoder.get() : child.prependTo(encoder.get());
               eventLoop.execute(() -> updateNode(_ -> callback.accept(chunks)));
             } catch (RuntimeException | AssertionError e) {
               // On the worker, the exception would stop the broker instead of this replica only.

@@ -54,6 +54,14 @@ public final class ShardView {
     cachedInfo = null;
   }
 
+  /** Returns a value that names no leader, and holds in any later term. */
+  ShardInfo describeAppliedState() {
+    return intervalAndVoters.toBuilder()
+        .setTerm(revisionPosition.getTerm())
+        .setRevision(revisionPosition.getIndex())
+        .build();
+  }
+
   ShardInfo getShardInfo(long term, @Nullable MemberId leader) {
     if (cachedInfo == null
         || cachedInfo.getTerm() != term

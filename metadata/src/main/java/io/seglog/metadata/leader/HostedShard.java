@@ -1,5 +1,9 @@
 package io.seglog.metadata.leader;
 
+import io.seglog.membership.ShardIntervals;
+
+import io.seglog.metadata.operation.Operations;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.metadata.hosting.ShardApplication;
@@ -41,7 +45,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
       ShardContext context,
       ShardGroup<List<Result<Reply>>> group,
       Consumer<HostedShard> closeListener) {
-    this.context = context.withGuard(group::runGuarded);
+    this.context = context.forGroup(group);
     this.group = group;
     this.closeListener = closeListener;
     configChanges = new RecentConfigChanges(context.rpc().getEnvironment().clock());
@@ -84,6 +88,26 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   }
 
   @Override
+  public Supplier<List<ByteString>> splitState(ShardInfo child) {
+    Supplier<List<ByteString>> encoder = ShardSnapshots.captureChild(state, child);
+    ShardInfo shard = group.getShardInfo();
+    state.retainInterval(
+        shard.getFirstHash(),
+        shard.getLastHash(),
+        leader == null ? ShardListener.NONE : leader.getListener());
+    return encoder;
+  }
+
+  @Override
+  public boolean needsSplit() {
+    return leader != null && leader.needsSplit();
+  }
+
+  ShardInfo getShardInfo() {
+    return group.getShardInfo();
+  }
+
+  @Override
   public void onLeadershipChange(boolean isLeader) {
     stopLeading();
     if (isLeader) {
@@ -104,7 +128,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     ShardRequest request = call.getRequest();
     if (request.getAllowsStaleListing()
         && request.getOperationsCount() == 1
-        && request.getOperations(0).hasListTopics()) {
+        && request.getOperations(0).hasListTopics() && Operations.isOwnedBy(request.getOperations(0), group.getShardInfo())) {
       response.encodeOutcome(0, state.executeRead(request.getOperations(0)), page -> page);
     } else if (currentLeader == null) {
       response.sendRefusal(ShardLeader.NOT_LEADER);
@@ -161,8 +185,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   }
 
   boolean ownsHash(int nameHash) {
-    ShardInfo shard = group.getShardInfo();
-    return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();
+    return ShardIntervals.ownsHash(group.getShardInfo(), nameHash);
   }
 
   /** Reads this replica's state, in which a topic whose deletion has started counts as absent. */

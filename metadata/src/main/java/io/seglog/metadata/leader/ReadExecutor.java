@@ -1,5 +1,7 @@
 package io.seglog.metadata.leader;
 
+import io.seglog.protocol.message.ShardInfo;
+
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.ShardGroup;
@@ -133,6 +135,9 @@ final class ReadExecutor {
   }
 
   private void answerRead(Read read) {
+    if (refuseIfMoved(read)) {
+      return;
+    }
     if (read.response().isFull()) {
       read.complete(Result.ofFailure(PendingResponse.RESPONSE_FULL));
     } else if (read.operation().hasLookupTopic()) {
@@ -146,9 +151,7 @@ final class ReadExecutor {
           state.getTopics(),
           context.replicaClassifier(),
           clock.getLatestMillis(),
-          health ->
-              read.complete(
-                  closed
+          health -> { if (!refuseIfMoved(read)) { read.complete( closed
                       ? Result.ofFailure(ShardLeader.NOT_LEADER)
                       : Result.ofValue(
                           OperationResult.newBuilder()
@@ -156,14 +159,22 @@ final class ReadExecutor {
                                   health.toBuilder()
                                       .setFull(budget.isFull())
                                       .setGeneration(state.getGeneration()))
-                              .build()
-                              .toByteString())));
-    } else {
+                              .build().toByteString())); }}); } else {
       read.complete(
           state
               .executeRead(read.operation())
               .map(result -> budget.addRestrictions(read.operation(), result).toByteString()));
     }
+  }
+
+  /** After a split, the state would report the topics of the child as unknown. */
+  private boolean refuseIfMoved(Read read) {
+    ShardInfo shard = group.getShardInfo();
+    boolean isMoved = !Operations.isOwnedBy(read.operation(), shard);
+    if (isMoved) {
+      read.response().refuseMovedOperation(read.index(), shard);
+    }
+    return isMoved;
   }
 
   private ByteString encodeLookup(LookupTopic lookup, Topic topic) {

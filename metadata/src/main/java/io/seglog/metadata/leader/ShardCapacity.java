@@ -1,5 +1,7 @@
 package io.seglog.metadata.leader;
 
+import java.util.Collection;
+
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.state.RequestHistory;
 import io.seglog.metadata.state.TopicTable;
@@ -31,16 +33,33 @@ final class ShardCapacity {
   private final long maxOffsetBytes;
   private final long maxRegisterBytes;
   private final int principalPercent;
-  private final IntSupplier hostedShardCount;
+  private final long splitRangeCount;
+  private final long splitBytes;
+  private final Settings settings;
+  private final Collection<HostedShard> hostedShards;
+  private final IntSupplier intervalEpoch;
 
-  ShardCapacity(Settings settings, MemoryTree memory, IntSupplier hostedShardCount) {
+  /** {@code hostedShards} is a live view. */
+  ShardCapacity(Settings settings, MemoryTree memory, Collection<HostedShard> hostedShards, IntSupplier intervalEpoch) {
+    this.settings = settings;
+    this.intervalEpoch = intervalEpoch;
+    splitRangeCount = settings.getValue(MetadataSettings.SPLIT_RANGES);
+    splitBytes = settings.getValue(MetadataSettings.SPLIT_BYTES);
     this.memory = memory;
     stateBytes = settings.getValue(MetadataSettings.STATE_BYTES);
     maxRangeCount = settings.getValue(MetadataSettings.SHARD_MAX_RANGES);
     maxOffsetBytes = settings.getValue(MetadataSettings.SHARD_MAX_OFFSET_BYTES);
     maxRegisterBytes = settings.getValue(MetadataSettings.SHARD_MAX_REGISTER_BYTES);
     principalPercent = settings.getValue(MetadataSettings.REGISTER_PRINCIPAL_PERCENT);
-    this.hostedShardCount = hostedShardCount;
+    this.hostedShards = hostedShards;
+  }
+
+  ShardCapacity forShard(IntSupplier shardIntervalEpoch) {
+    return new ShardCapacity(settings, memory, hostedShards, shardIntervalEpoch);
+  }
+
+  boolean exceedsSplitBound(long rangeCount, long sizeBytes) {
+    return rangeCount > splitRangeCount || sizeBytes > splitBytes;
   }
 
   /** Returns the heap of the topics with their ranges, segments and producer state. */
@@ -94,7 +113,7 @@ final class ShardCapacity {
 
   /** The last eighth is a reserve for existing keys. */
   RegisterLimits computeRegisterLimits(boolean isVoterAtLimit) {
-    long maxBytes = Math.min(computeShareBytes() / REGISTER_SHARE_DIVISOR, maxRegisterBytes);
+    long maxBytes = Math.min(computeRegisterShareBytes() / REGISTER_SHARE_DIVISOR, maxRegisterBytes);
     return RegisterLimits.newBuilder()
         .setNewKeyBytes(isVoterAtLimit ? 0 : maxBytes / 8 * 7)
         .setExistingKeyBytes(maxBytes)
@@ -127,10 +146,31 @@ final class ShardCapacity {
 
   /** The request histories of each shard take as much as its fence. */
   private long divideHistoryBytes(long limitBytes) {
-    return limitBytes / 2 / Math.max(1, hostedShardCount.getAsInt());
+    return limitBytes / 2 / Math.max(1, hostedShards.size());
   }
 
+  /** Shares follow the lengths of the intervals, so that a split changes no other shard's share. */
   private long computeShareBytes() {
-    return stateBytes / Math.max(1, hostedShardCount.getAsInt());
+    double weight = computeWeight(intervalEpoch.getAsInt());
+    return (long) (stateBytes / Math.max(1, sumWeights() / weight));
+  }
+
+  /** A split moves no register, so it leaves an initial shard its whole share for them. */
+  private long computeRegisterShareBytes() {
+    long initialShardCount =
+        hostedShards.stream().filter(shard -> !shard.getShardInfo().hasParentShardId()).count();
+    return (long) (stateBytes / Math.max(1, Math.max(initialShardCount, sumWeights())));
+  }
+
+  private double sumWeights() {
+    double sum = 0;
+    for (HostedShard shard : hostedShards) {
+      sum += computeWeight(shard.getShardInfo().getIntervalEpoch());
+    }
+    return sum;
+  }
+
+  private static double computeWeight(int intervalEpoch) {
+    return 1.0 / (1 << intervalEpoch);
   }
 }

@@ -1,5 +1,7 @@
 package io.seglog.metadata.leader;
 
+import io.seglog.metadata.hosting.ShardGroup;
+
 import com.google.protobuf.MessageLite;
 import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Membership;
@@ -61,8 +63,8 @@ record ShardContext(
         Runnable::run);
   }
 
-  /** Returns a context whose tasks, timers and RPC callbacks run through {@code shardGuard}. */
-  ShardContext withGuard(Executor shardGuard) {
+  /** Returns a context with the limits of {@code group}, whose guard runs all tasks and callbacks. */
+  ShardContext forGroup(ShardGroup<?> group) {
     return new ShardContext(
         rpc,
         relay,
@@ -70,11 +72,7 @@ record ShardContext(
         placement,
         replicaClassifier,
         encodedTopics,
-        maxQueueBytes,
-        capacity,
-        registers,
-        transactions,
-        shardGuard);
+        maxQueueBytes, capacity.forShard(() -> group.getShardInfo().getIntervalEpoch()), registers, transactions, group::runGuarded);
   }
 
   EventLoop getEventLoop() {

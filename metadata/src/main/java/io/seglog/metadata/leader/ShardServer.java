@@ -44,7 +44,7 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             membership,
             placement,
             settings,
-            new ShardCapacity(settings, memory, shardsById::size),
+            new ShardCapacity(settings, memory, shardsById.values(), () -> 0),
             () -> requireNonNull(registers),
             () -> requireNonNull(transactions));
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
@@ -157,6 +157,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   public boolean hasCurrentReplica(int shardId) {
     HostedShard shard = shardsById.get(shardId);
     return shard != null && shard.hasLeader();
+  }
+
+  /** Returns whether the applied state of a shard's local replica has {@code intervalEpoch}. */
+  public boolean hasInterval(int shardId, int intervalEpoch) {
+    HostedShard shard = shardsById.get(shardId);
+    return shard != null && shard.getShardInfo().getIntervalEpoch() == intervalEpoch;
   }
 
   /** Returns whether the local replica leads the shard, and so has applied all earlier terms. */

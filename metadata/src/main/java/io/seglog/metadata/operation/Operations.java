@@ -1,5 +1,10 @@
 package io.seglog.metadata.operation;
 
+import java.util.Comparator;
+import io.seglog.protocol.message.GroupTopicSummary;
+
+import io.seglog.membership.ShardIntervals;
+
 import com.google.protobuf.MessageLite;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MessageType;
@@ -43,6 +48,15 @@ public final class Operations {
           ErrorCode.SHARD_UNAVAILABLE,
           "the broker has no complete shard map: it is joining, or the cluster is not initialized");
 
+  /** The refusal of an operation that a split has moved. The router sends it to the new owner. */
+  public static final Failure MOVED =
+      Failures.create(ErrorCode.SHARD_UNAVAILABLE, "the shard does not own the operation");
+
+  /** The order of a listing of groups and topics. */
+  public static final Comparator<GroupTopicSummary> GROUP_TOPIC_ORDER =
+      Comparator.comparing((GroupTopicSummary entry) -> entry.getKey().getGroup())
+          .thenComparing(entry -> TopicId.fromKey(entry.getKey().getTopicId()));
+
   private static final int QUEUE_ENTRY_OVERHEAD_BYTES = 256;
   private static final int HIGHEST_HASH_BIT = 1 << 30;
 
@@ -55,7 +69,8 @@ public final class Operations {
       case LIST_GROUP_TOPICS -> OptionalInt.of(operation.getListGroupTopics().getShardId());
       case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
       case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
-      case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
+      case SPLIT_SHARD_ID -> OptionalInt.of(operation.getSplitShardId());
+case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
       case RESUME_CLEANUP -> OptionalInt.of(operation.getResumeCleanup().getShardId());
       default -> OptionalInt.empty();
     };
@@ -91,7 +106,7 @@ public final class Operations {
           LIST_REPLICAS,
           GET_SHARD_HEALTH,
           RESUME_CLEANUP,
-          REGISTER,
+          SPLIT_SHARD_ID, REGISTER,
           KIND_NOT_SET ->
           0;
     };
@@ -100,10 +115,10 @@ public final class Operations {
   public static boolean isOwnedBy(Operation operation, ShardInfo shard) {
     OptionalInt listedShardId = findListedShardId(operation);
     if (listedShardId.isPresent()) {
-      return listedShardId.getAsInt() == shard.getShardId();
+      return listedShardId.getAsInt() == shard.getShardId()
+          && (!operation.hasIntervalEpoch() || operation.getIntervalEpoch() == shard.getIntervalEpoch());
     }
-    int nameHash = getNameHash(operation);
-    return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();
+    return ShardIntervals.ownsHash(shard, getNameHash(operation));
   }
 
   /** Estimates the heap that {@code message} and its callbacks occupy in a queue. */
@@ -153,7 +168,7 @@ public final class Operations {
     return RangeId.fromKey(range).getTopicId().getNameHash();
   }
 
-  private static int getNameHash(GroupTopic key) {
+  public static int getNameHash(GroupTopic key) {
     return getNameHash(key.getTopicId());
   }
 }

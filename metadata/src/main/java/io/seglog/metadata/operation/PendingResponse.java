@@ -47,6 +47,19 @@ public final class PendingResponse {
     call.sendResponse(response.clearOutcomes().setRefusal(refusal).build());
   }
 
+  /** Refuses an operation that {@code shard} does not own, and tells the sender why. */
+  public void refuseMovedOperation(int index, ShardInfo shard) {
+    attachShard(shard);
+    completeOperation(index, Result.ofFailure(Operations.MOVED));
+  }
+
+  /** Without a revision, the interval may be older than that of an earlier term. */
+  public void attachShard(ShardInfo shard) {
+    if (shard.getRevision() > 0) {
+      response.setShard(shard);
+    }
+  }
+
   /** Completes an operation with the message that {@code builder} returns, if that still fits. */
   public <T> void encodeOutcome(int index, Result<T> result, Function<T, OperationResult> builder) {
     completeOperation(

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingOperation {
   final Operation operation;
   final int sizeBytes;
+final long deadlineNanos;
 
   /** If so, its origin retries a failed outcome, which then delays no other operation. */
   final boolean isRelayed;
@@ -31,7 +32,8 @@ final class PendingOperation {
   private boolean hadUnknownOutcome;
 
   PendingOperation(
-      Operation operation, boolean isRelayed, Consumer<Result<OperationResult>> callback) {
+      Operation operation, boolean isRelayed, long deadlineNanos, Consumer<Result<OperationResult>> callback) {
+this.deadlineNanos = deadlineNanos;
     this.operation = operation;
     this.isRelayed = isRelayed;
     this.callback = callback;

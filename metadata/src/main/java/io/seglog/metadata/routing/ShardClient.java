@@ -1,5 +1,7 @@
 package io.seglog.metadata.routing;
 
+import io.seglog.membership.ShardMap;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.OperationClass;
@@ -81,7 +83,18 @@ final class ShardClient {
     }
   }
 
+  /** Routes an operation, as {@link #submitOperation} does for one shard. */
+  interface Router {
+    void routeOperation(
+        Operation operation,
+        boolean isRelayed,
+        long timeoutNanos,
+        Consumer<Result<OperationResult>> callback);
+  }
+
   private final Environment environment;
+  private final ShardMap shardMap;
+  private final Router router;
   private final int shardId;
   private final long maxQueueBytes;
   private final Map<OperationClass, ClassQueue> queuesByClass = new EnumMap<>(OperationClass.class);
@@ -93,14 +106,17 @@ final class ShardClient {
   private Cancellable tickTimer = Cancellable.NONE;
   private int pendingCount;
   private int requestCount;
+private int intervalEpoch;
 
   ShardClient(
       RpcNode rpc,
       Membership membership,
       ProbeLimiter probeLimiter,
       RelaySelector relaySelector,
-      ShardInfo shard,
-      long maxQueueBytes) {
+      ShardMap shardMap, Router router, ShardInfo shard, long maxQueueBytes) {
+this.shardMap = shardMap;
+this.router = router;
+intervalEpoch = shard.getIntervalEpoch();
     this.maxQueueBytes = maxQueueBytes;
     environment = rpc.getEnvironment();
     shardId = shard.getShardId();
@@ -123,6 +139,12 @@ final class ShardClient {
 
   void onShardChange(ShardInfo shard) {
     locator.onShardChange(shard);
+    if (intervalEpoch != shard.getIntervalEpoch()) {
+      intervalEpoch = shard.getIntervalEpoch();
+      for (ClassQueue queue : List.copyOf(queuesByClass.values())) {
+        List.copyOf(queue.unsent).forEach(pending -> rerouteIfMoved(queue, pending));
+      }
+    }
   }
 
   /** {@code isRelayed} says that another broker is the origin of {@code operation}. */
@@ -139,7 +161,7 @@ final class ShardClient {
       environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
-    var pending = new PendingOperation(operation, isRelayed, callback);
+    var pending = new PendingOperation(operation, isRelayed, environment.clock().getNanoTime() + timeoutNanos, callback);
     pending.timeoutTimer =
         environment
             .eventLoop()
@@ -159,6 +181,32 @@ final class ShardClient {
   private void enqueueOperation(ClassQueue queue, PendingOperation pending) {
     queue.unsent.add(pending);
     sendTask.requestRun();
+  }
+
+  private void retryOperation(ClassQueue queue, PendingOperation pending) {
+    if (!rerouteIfMoved(queue, pending)) {
+      enqueueOperation(queue, pending);
+    }
+  }
+
+  /** Returns whether a split has moved {@code pending}, which then continues in another queue. */
+  private boolean rerouteIfMoved(ClassQueue queue, PendingOperation pending) {
+    ShardInfo owner = ShardRouter.findShard(shardMap, pending.operation);
+    if (owner == null
+        || (owner.getShardId() == shardId && !SplitListings.predatesSplit(pending.operation, owner))) {
+      return false;
+    }
+    removeOperation(queue, pending);
+    router.routeOperation(
+        pending.operation,
+        pending.isRelayed,
+        Math.max(0, pending.deadlineNanos - environment.clock().getNanoTime()),
+        result ->
+            pending.callback.accept(
+                result.isSuccess()
+                    ? result
+                    : Result.ofFailure(pending.createFinalFailure(result.getFailure()))));
+    return true;
   }
 
   private void runTick() {
@@ -230,6 +278,9 @@ final class ShardClient {
       requeueRequest(queue, request, response.getFailure());
       return;
     }
+    if (response.getValue().hasShard()) {
+      shardMap.mergeShard(response.getValue().getShard());
+    }
     for (int index = 0; index < request.operations.size(); index++) {
       PendingOperation pending = request.operations.get(index);
       if (!pending.isDone) {
@@ -246,7 +297,7 @@ final class ShardClient {
     for (PendingOperation pending : request.operations.reversed()) {
       if (!pending.isDone) {
         pending.recordFailure(failure);
-        queue.unsent.addFirst(pending);
+        if (!rerouteIfMoved(queue, pending)) { queue.unsent.addFirst(pending); }
       }
     }
   }
@@ -259,6 +310,9 @@ final class ShardClient {
     }
     Failure failure = outcome.getFailure();
     pending.recordFailure(failure);
+    if (failure.equals(Operations.MOVED) && rerouteIfMoved(queue, pending)) {
+      return;
+    }
     // RANGE_UNAVAILABLE refuses this particular successor, so only the caller can change the
     // result.
     if (!pending.isRelayed
@@ -267,7 +321,7 @@ final class ShardClient {
       long delayNanos =
           RETRY_BACKOFF.computeDelayNanos(pending.retryCount++, failure, environment.random());
       pending.retryTimer =
-          environment.eventLoop().schedule(delayNanos, () -> enqueueOperation(queue, pending));
+          environment.eventLoop().schedule(delayNanos, () -> retryOperation(queue, pending));
     } else {
       completeOperation(queue, pending, Result.ofFailure(pending.createFinalFailure(failure)));
     }
@@ -275,15 +329,18 @@ final class ShardClient {
 
   private void completeOperation(
       ClassQueue queue, PendingOperation pending, Result<OperationResult> result) {
+    removeOperation(queue, pending);
+    SharedCallbacks.completeCaller(pending.callback, result);
+  }
+
+  private void removeOperation(ClassQueue queue, PendingOperation pending) {
     pending.isDone = true;
     pending.timeoutTimer.cancel();
     pending.retryTimer.cancel();
     queue.unsent.remove(pending);
     queue.sizeBytes -= pending.sizeBytes;
     if (--pendingCount == 0) {
-      tickTimer.cancel();
-    }
-    SharedCallbacks.completeCaller(pending.callback, result);
+      tickTimer.cancel(); }
   }
 
   private static Result<OperationResult> decodeOutcome(ShardResponse response, int index) {

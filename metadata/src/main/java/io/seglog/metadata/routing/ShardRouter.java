@@ -1,5 +1,9 @@
 package io.seglog.metadata.routing;
 
+import java.util.Objects;
+
+import org.jspecify.annotations.Nullable;
+
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
@@ -134,7 +138,12 @@ public final class ShardRouter implements MetadataService {
           request.getOperations(index),
           /* isRelayed= */ true,
           RelayRoute.REQUEST_TIMEOUT_NANOS * 5 / 4,
-          result -> response.encodeOutcome(outcomeIndex, result, value -> value));
+          result -> {
+            if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+              response.attachShard(Objects.requireNonNull(shardMap.findShard(shard.getShardId())));
+            }
+            response.encodeOutcome(outcomeIndex, result, value -> value);
+          });
     }
   }
 
@@ -158,30 +167,40 @@ public final class ShardRouter implements MetadataService {
       boolean isRelayed,
       long timeoutNanos,
       Consumer<Result<OperationResult>> callback) {
-    OptionalInt listedShardId = Operations.findListedShardId(operation);
-    ShardInfo shard =
-        listedShardId.isPresent()
-            ? shardMap.findShard(listedShardId.getAsInt())
-            : shardMap.findShardByHash(Operations.getNameHash(operation));
+    ShardInfo shard = findShard(shardMap, operation);
     if (shard == null) {
-      Failure failure = describeMissingShard(listedShardId);
+      Failure failure = describeMissingShard(operation);
       eventLoop.execute(() -> callback.accept(Result.ofFailure(failure)));
+      return;
+    }
+    if (SplitListings.predatesSplit(operation, shard)) {
+      SplitListings.executeListing(
+          operation, shard, (part, done) -> routeOperation(part, isRelayed, timeoutNanos, done), eventLoop.bindCallback(callback));
       return;
     }
     clientsByShard
         .computeIfAbsent(
             shard.getShardId(),
             _ ->
-                new ShardClient(rpc, membership, probeLimiter, relaySelector, shard, maxQueueBytes))
+                new ShardClient(rpc, membership, probeLimiter, relaySelector, shardMap, this::routeOperation, shard, maxQueueBytes))
         .submitOperation(operation, isRelayed, timeoutNanos, callback);
   }
 
-  private Failure describeMissingShard(OptionalInt listedShardId) {
+static @Nullable ShardInfo findShard(ShardMap shardMap, Operation operation) {
+    OptionalInt listedShardId = Operations.findListedShardId(operation);
+    return listedShardId.isPresent()
+        ? shardMap.findShard(listedShardId.getAsInt())
+        : shardMap.findShardByHash(Operations.getNameHash(operation));
+  }
+
+  /** The sender of a later epoch may know of a split that this broker has yet to learn. */
+  private Failure describeMissingShard(Operation operation) {
+    OptionalInt listedShardId = Operations.findListedShardId(operation);
     int shardCount = shardMap.listShards().size();
-    return shardCount > 0 && listedShardId.isPresent()
+    return shardCount > 0 && listedShardId.isPresent() && operation.getIntervalEpoch() == 0
         ? Failures.create(
             ErrorCode.INVALID_REQUEST,
-            "shard_id=%d must be in [0, %d]".formatted(listedShardId.getAsInt(), shardCount - 1))
+            "shard_id=%d is not one of the cluster's %d shards".formatted(listedShardId.getAsInt(), shardCount))
         : Operations.SHARD_MAP_INCOMPLETE;
   }
 

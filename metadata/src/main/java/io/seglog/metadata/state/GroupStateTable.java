@@ -1,5 +1,8 @@
 package io.seglog.metadata.state;
 
+import java.util.function.IntPredicate;
+import io.seglog.metadata.operation.Operations;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.Failures;
@@ -118,6 +121,14 @@ public final class GroupStateTable {
       removeEntry(entries.firstEntry().getKey());
     }
     return Reply.EMPTY;
+  }
+
+  /** Removes the entries whose name hash fails {@code filter}. */
+  void retainEntries(IntPredicate filter) {
+    entries.keySet().stream()
+        .filter(key -> !filter.test(Operations.getNameHash(key)))
+        .toList()
+        .forEach(this::removeEntry);
   }
 
   /** Removes the least recently written entries until the others fit in {@code maxBytes}. */

@@ -1,5 +1,8 @@
 package io.seglog.metadata.state;
 
+import java.util.function.IntPredicate;
+import io.seglog.metadata.operation.Operations;
+
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -130,6 +133,18 @@ final class OffsetTable {
       removeEntry(entry);
       addEntry(record.build());
     }
+  }
+
+  /** Removes the entries and markers of the topics whose name hash fails {@code filter}. */
+  void retainEntries(IntPredicate filter) {
+    listEntries().stream()
+        .filter(entry -> !filter.test(Operations.getNameHash(entry.getAdvance().getKey())))
+        .toList()
+        .forEach(this::removeEntry);
+    markers.listRecords().stream()
+        .filter(marker -> !filter.test(Operations.getNameHash(marker.getKey())))
+        .toList()
+        .forEach(marker -> markers.removeMarker(marker.getKey().getGroup(), marker.getTopicName()));
   }
 
   Collection<GroupEntry> listEntries() {

@@ -1,5 +1,13 @@
 package io.seglog.metadata.state;
 
+import io.seglog.protocol.message.shard.HashInterval;
+import java.util.function.IntPredicate;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.message.shard.ResetMarkerRecord;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.membership.ShardIntervals;
+import java.util.stream.Stream;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
@@ -55,6 +63,63 @@ public final class ShardSnapshots {
     }
     state.getGroupStates().captureEntries().forEach(record -> records.add(() -> record));
     state.getRegisters().listEntries().forEach(entry -> records.add(() -> entry));
+    return () -> encodeRecords(records);
+  }
+
+  /**
+   * As {@link #captureState}, for the topics and groups of {@code child}. It gets a copy of whatever
+   * has no hash, such as the request histories, and no registers.
+   */
+  public static Supplier<List<ByteString>> captureChild(ShardState state, ShardInfo child) {
+    IntPredicate isMoved = nameHash -> ShardIntervals.ownsHash(child, nameHash);
+    List<Topic> topics =
+        state.getTopics().listTopics().stream()
+            .filter(topic -> isMoved.test(topic.getId().getNameHash()))
+            .map(Topic::new)
+            .toList();
+    // A cached TopicInfo names the parent.
+    topics.forEach(Topic::incrementVersion);
+    List<GroupRecord> groups =
+        state.getOffsets().listEntries().stream()
+            .filter(entry -> isMoved.test(Operations.getNameHash(entry.getAdvance().getKey())))
+            .map(GroupEntry::toRecord)
+            .toList();
+    List<GroupStateRecord> groupStates =
+        state.getGroupStates().captureEntries().stream()
+            .filter(record -> isMoved.test(Operations.getNameHash(record.getKey())))
+            .toList();
+    List<ResetMarkerRecord> markers =
+        state.getOffsets().getMarkers().listRecords().stream()
+            .filter(marker -> isMoved.test(Operations.getNameHash(marker.getKey())))
+            .toList();
+    Supplier<ShardRecord.Builder> parentHeader = state.captureHeader();
+    ShardRecord childFields =
+        ShardRecord.newBuilder()
+            .setVersion(VERSION)
+            .setTopicCount(topics.size())
+            .setGroupCount(groups.size())
+            .setGroupStateCount(groupStates.size())
+            .addAllResetMarkers(markers)
+            .setInterval(
+                HashInterval.newBuilder()
+                    .setFirstHash(child.getFirstHash())
+                    .setLastHash(child.getLastHash()))
+            .build();
+    var records = new ArrayDeque<Supplier<? extends MessageLite>>();
+    records.add(
+        () ->
+            parentHeader
+                .get()
+                .clearTopicCount()
+                .clearGroupCount()
+                .clearGroupStateCount()
+                .clearResetMarkers()
+                .clearInterval()
+                .clearRegisters()
+                .mergeFrom(childFields)
+                .build());
+    topics.forEach(topic -> records.add(topic::toRecord));
+    Stream.concat(groups.stream(), groupStates.stream()).forEach(record -> records.add(() -> record));
     return () -> encodeRecords(records);
   }
 

@@ -1,5 +1,15 @@
 package io.seglog.metadata.state;
 
+import io.seglog.protocol.RangeId;
+
+import java.util.OptionalInt;
+import io.seglog.protocol.message.TopicKey;
+
+import io.seglog.metadata.operation.Operations;
+
+import io.seglog.protocol.message.shard.HashInterval;
+import org.jspecify.annotations.Nullable;
+
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
@@ -64,6 +74,9 @@ public final class ShardState {
   private RegisterTable registers;
   private ShardGeneration generation;
 
+/** Null for a shard that has its initial interval, which the leader checks before it proposes. */
+private @Nullable HashInterval interval;
+
   public ShardState(int shardId) {
     this(shardId, ShardRecord.getDefaultInstance());
   }
@@ -71,6 +84,7 @@ public final class ShardState {
   ShardState(int shardId, ShardRecord record) {
     topics = new TopicTable(shardId, record);
     generation = record.getGeneration();
+interval = record.hasInterval() ? record.getInterval() : null;
     offsets = new OffsetTable(record);
     groupStates = new GroupStateTable(record);
     registers = new RegisterTable(shardId, record.getRegisters());
@@ -98,6 +112,24 @@ public final class ShardState {
     topics.raiseEpochFloors(generation.getFirstEpoch());
     offsets.raiseEpochs(groupEpochIncrement);
     groupStates.removeEntries(groupStates.getLastWrite() + groupEpochIncrement);
+  }
+
+  /** Removes the topics and groups outside an interval, and refuses their commands from now on. */
+  public void retainInterval(int firstHash, int lastHash, ShardListener listener) {
+    interval = HashInterval.newBuilder().setFirstHash(firstHash).setLastHash(lastHash).build();
+    for (Topic topic : List.copyOf(topics.listTopics())) {
+      if (!ownsHash(topic.getId().getNameHash())) {
+        topics.releaseTopic(topic);
+        listener.onTopicRemoved(topic.getId());
+      }
+    }
+    offsets.retainEntries(this::ownsHash);
+    groupStates.retainEntries(this::ownsHash);
+  }
+
+  private boolean ownsHash(int nameHash) {
+    return interval == null
+        || (nameHash >= interval.getFirstHash() && nameHash <= interval.getLastHash());
   }
 
   public TopicTable getTopics() {
@@ -274,7 +306,8 @@ public final class ShardState {
     if (generation.getNumber() > 0) {
       record.setGeneration(generation);
     }
-    topics.writeTo(record);
+    if (interval != null) { record.setInterval(interval); }
+topics.writeTo(record);
     offsets.writeTo(record);
     groupStates.writeTo(record);
     registers.writeTo(record);
@@ -282,6 +315,10 @@ public final class ShardState {
   }
 
   private Result<Reply> applyCommand(Command command, CommandContext context) {
+    // A split may have applied since the command was admitted.
+    if (interval != null && findNameHash(command).stream().anyMatch(hash -> !ownsHash(hash))) {
+      return Result.ofFailure(Operations.MOVED);
+    }
     return switch (command.getKindCase()) {
       case OPERATION -> applyOperation(command, context);
       case MOVE_LEADERS ->
@@ -309,6 +346,26 @@ public final class ShardState {
           offsets.endPendingOffsets(command.getEndPendingOffsets(), context);
       case KIND_NOT_SET -> throw new MalformedDataException("command kind is unknown");
     };
+  }
+
+  /** Returns nothing for a command on the whole shard. */
+  private static OptionalInt findNameHash(Command command) {
+    return switch (command.getKindCase()) {
+      case OPERATION ->
+          Operations.findListedShardId(command.getOperation()).isPresent()
+              ? OptionalInt.empty()
+              : OptionalInt.of(Operations.getNameHash(command.getOperation()));
+      case MOVE_LEADERS -> findNameHash(command.getMoveLeaders().getTopicId());
+      case REMOVE_TOPIC -> findNameHash(command.getRemoveTopic());
+      case APPLY_RETENTION -> findNameHash(command.getApplyRetention());
+      case EVICT_PRODUCER_STATE -> findNameHash(command.getEvictProducerState().getTopicId());
+      case END_PENDING_OFFSETS -> findNameHash(command.getEndPendingOffsets().getKey().getTopicId());
+      case LIMIT_SEAL_TIMES, EXPIRE_GROUP_STATES, KIND_NOT_SET -> OptionalInt.empty();
+    };
+  }
+
+  private static OptionalInt findNameHash(TopicKey topicId) {
+    return OptionalInt.of(TopicId.fromKey(topicId).getNameHash());
   }
 
   private Result<Reply> applyOperation(Command command, CommandContext context) {
@@ -437,7 +494,8 @@ public final class ShardState {
     var status =
         ReplicaStatus.newBuilder().setUnexamined(Generations.isUnexamined(generation, request));
     if (topic.isFailure()) {
-      return status.setDeletable(topic.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).build();
+      boolean isOwned = ownsHash(RangeId.fromKey(key.getRange()).getTopicId().getNameHash());
+return status.setDeletable(isOwned && topic.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).build();
     }
     Range range = topic.getValue().getRange(key.getRange().getIndex());
     Optional<SegmentInfo> segment = range.findSegment(key.getEpoch());

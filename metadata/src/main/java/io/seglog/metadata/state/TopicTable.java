@@ -182,8 +182,7 @@ public final class TopicTable {
     rangeCount += topic.getRangeCount();
     topicBytes += topic.estimateHeapBytes(List.of());
     for (int index = 0; index < topic.getRangeCount(); index++) {
-      rangeMemory.addRange(topic.getRange(index));
-      addDigests(topic, index);
+      rangeMemory.addRange(topic.getRange(index)); toggleDigests(topic, index);
     }
     return topic;
   }
@@ -212,6 +211,14 @@ public final class TopicTable {
     }
   }
 
+  /** Removes a topic that continues in another shard, with all its segments. */
+  void releaseTopic(Topic topic) {
+    for (int index = 0; index < topic.getRangeCount(); index++) {
+      toggleDigests(topic, index);
+    }
+    removeTopic(topic);
+  }
+
   int findMaxEpochFloor() {
     return Arrays.stream(epochFloors).max().orElseThrow();
   }
@@ -225,7 +232,7 @@ public final class TopicTable {
     record.addAllStorages(storages.listStorages()).setTopicCount(topicsById.size());
   }
 
-  private void addDigests(Topic topic, int rangeIndex) {
+  private void toggleDigests(Topic topic, int rangeIndex) {
     SegmentChain chain = topic.getRange(rangeIndex).getChain();
     for (int index = 0; chain != null && index < chain.getSegmentCount(); index++) {
       storages.toggleDigests(

@@ -1,5 +1,7 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.protocol.message.ShardInfo;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -55,6 +57,11 @@ final class RecordingApplication implements ShardApplication<Integer> {
     commands.clear();
     chunks.forEach(chunk -> commands.addAll(List.of(chunk.toStringUtf8().split(",", -1))));
     assertThat(commands).isEqualTo(sharedHistory.subList(0, commands.size()));
+  }
+
+  @Override
+  public Supplier<List<ByteString>> splitState(ShardInfo child) {
+    throw new UnsupportedOperationException("the commands have no hashes");
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.seglog.replication.maintenance;
 
+import io.seglog.protocol.message.ErrorCode;
+
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ListReplicas;
@@ -214,8 +216,7 @@ public final class InventoryAudit {
     shards.removeIf(shard -> pendingShardIds.contains(shard.getShardId()));
     for (ShardInfo shard : shards) {
       var comparison =
-          new Comparison(
-              shard.getShardId(),
+          new Comparison(shard,
               loopSummaries.stream()
                   .map(summaries -> summaries.get(shard.getShardId()))
                   .filter(Objects::nonNull)
@@ -260,7 +261,8 @@ public final class InventoryAudit {
 
   /** The progress of the audit of one shard. */
   private final class Comparison {
-    private final List<Summary> summaries;
+    private final ShardInfo shard;
+private final List<Summary> summaries;
     private final ListReplicas.Builder request;
 
     /** The summarized replicas that no page has named yet. */
@@ -272,11 +274,12 @@ public final class InventoryAudit {
     private boolean hasNextPage = true;
     private int failureCount;
 
-    Comparison(int shardId, List<Summary> summaries) {
+    Comparison(ShardInfo shard, List<Summary> summaries) {
+this.shard = shard;
       this.summaries = summaries;
       request =
           ListReplicas.newBuilder()
-              .setShardId(shardId)
+              .setShardId(shard.getShardId())
               .setStorageId(context.identity().getStorageId())
               .setKnownDigest(
                   summaries.stream()
@@ -301,11 +304,13 @@ public final class InventoryAudit {
       context
           .metadata()
           .submitOperation(
-              Operation.newBuilder().setListReplicas(request).build(),
+              Operation.newBuilder().setListReplicas(request).setIntervalEpoch(shard.getIntervalEpoch()).build(),
               PAGE_TIMEOUT_NANOS,
               result -> {
                 pacingTimer.cancel();
-                if (result.isFailure()) {
+                if (result.hasErrorCode(ErrorCode.STALE_EPOCH) && comparisons.remove(this)) {
+                  compareParts();
+                } else if (result.isFailure()) {
                   finishStep(/* succeeded= */ false, PAGE_DELAY_NANOS);
                 } else if (result.getValue().getReplicaPage().getDigestMatches()) {
                   hasNextPage = false;
@@ -314,6 +319,18 @@ public final class InventoryAudit {
                   comparePage(result.getValue().getReplicaPage());
                 }
               });
+    }
+
+    /** Starts again with the shards into which the interval has been split. */
+    private void compareParts() {
+      for (ShardInfo part : shardMap.listShards()) {
+        if (part.getFirstHash() <= shard.getLastHash() && part.getLastHash() >= shard.getFirstHash()) {
+          var comparison = new Comparison(part, summaries.stream().map(summary -> summary.selectShard(part)).toList());
+          comparisons.add(comparison);
+          stepQueue.add(comparison);
+        }
+      }
+      resumeQueue(DIGEST_DELAY_NANOS);
     }
 
     private void comparePage(ReplicaPage page) {

@@ -1,5 +1,7 @@
 package io.seglog.replication.maintenance;
 
+import io.seglog.membership.ShardIntervals;
+
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ShardInfo;
@@ -30,6 +32,19 @@ final class LoopInventory {
   static final class Summary {
     final List<SegmentId> segmentIds = new ArrayList<>();
     long digest;
+
+    void addSegment(SegmentId segmentId) {
+      segmentIds.add(segmentId);
+      digest ^= segmentId.computeDigest();
+    }
+
+    Summary selectShard(ShardInfo shard) {
+      var part = new Summary();
+      segmentIds.stream()
+          .filter(id -> ShardIntervals.ownsHash(shard, id.rangeId().getTopicId().getNameHash()))
+          .forEach(part::addSegment);
+      return part;
+    }
   }
 
   private final DataLoopContext context;
@@ -144,9 +159,7 @@ final class LoopInventory {
     SegmentId segmentId = replica.getSegmentId();
     ShardInfo shard = shardMap.findShardByHash(segmentId.rangeId().getTopicId().getNameHash());
     if (shard != null && isComplete(replica) && !replica.isDeleted()) {
-      Summary summary = summariesByShard.computeIfAbsent(shard.getShardId(), _ -> new Summary());
-      summary.segmentIds.add(segmentId);
-      summary.digest ^= segmentId.computeDigest();
+      summariesByShard.computeIfAbsent(shard.getShardId(), _ -> new Summary()).addSegment(segmentId);
     }
   }
 

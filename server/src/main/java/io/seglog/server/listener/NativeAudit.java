@@ -1,5 +1,7 @@
 package io.seglog.server.listener;
 
+import io.seglog.protocol.message.SplitShardRequest;
+
 import com.google.protobuf.MessageLite;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
@@ -91,7 +93,8 @@ public final class NativeAudit {
               "abort-transaction",
               abort.getTransactionalId(),
               abort.hasProducerId() ? "producer=" + abort.getProducerId() : "");
-      case ResumeCleanup shard ->
+      case SplitShardRequest shard -> new Change("split-shard", String.valueOf(shard.getShardId()), "interval-epoch=" + shard.getIntervalEpoch());
+case ResumeCleanup shard ->
           new Change("resume-cleanup", String.valueOf(shard.getShardId()), "");
       case RangeKey range when type == MessageType.SEAL_UNCLEANLY ->
           describeRange("seal-uncleanly", range, "");

@@ -119,7 +119,7 @@ public final class ClusterHealthService {
     control
         .router()
         .submitOperation(
-            Operation.newBuilder().setGetShardHealth(request).build(),
+            Operation.newBuilder().setGetShardHealth(request).setIntervalEpoch(shard.getIntervalEpoch()).build(),
             SHARD_TIMEOUT_NANOS,
             result -> {
               if (result.isFailure()) {

@@ -93,7 +93,7 @@ public final class ShardRecovery {
             .clearTerm()
             .clearRevision()
             .clearLeaderId()
-            .clearVoterIds()
+            .clearVoterIds().clearRetainsChild().clearNeedsParent()
             .setGeneration(FoundingTerms.getGeneration(foundingTerm))
             .build();
     LOG.warn("Recovering shard {} from {}", shard.getShardId(), source.description());

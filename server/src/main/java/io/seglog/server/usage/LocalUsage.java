@@ -1,5 +1,9 @@
 package io.seglog.server.usage;
 
+import java.util.stream.IntStream;
+
+import io.seglog.protocol.message.UsageSource;
+
 import io.seglog.membership.Member;
 import io.seglog.metadata.leader.ShardServer;
 import io.seglog.metadata.state.Range;
@@ -91,7 +95,8 @@ final class LocalUsage {
     principals = security == null ? null : new PrincipalUsage(security, broker.getEventLoop());
   }
 
-  void answerQuery(UsageQuery query, List<Integer> shardIds, Consumer<UsageTables> callback) {
+  void answerQuery(UsageQuery query, UsageSource source, Consumer<UsageTables> callback) {
+List<Integer> shardIds = source.getShardIdsList();
     UsageTables selection = query.getSelection();
     Predicate<String> counts = name -> name.startsWith(query.getNamePrefix());
     List<Topic> topics;
@@ -111,7 +116,7 @@ final class LocalUsage {
     }
     measureTopics(
         TopicFilter.ofPredicate(counts),
-        listMissingShardIds(shardIds, ShardServer::hasCurrentReplica),
+        listMissingShardIds(source, ShardServer::hasCurrentReplica),
         topics,
         /* includesTraffic= */ true,
         measurement ->
@@ -120,12 +125,13 @@ final class LocalUsage {
   }
 
   /** Runs periodically, so it allocates nothing per topic. */
-  void measureQuotas(QuotaCheck check, List<Integer> shardIds, Consumer<UsageTables> callback) {
+  void measureQuotas(QuotaCheck check, UsageSource source, Consumer<UsageTables> callback) {
+List<Integer> shardIds = source.getShardIdsList();
     long nowNanos = broker.controlLoop().environment().clock().getNanoTime();
     long previousNanos =
         Objects.requireNonNullElse(checkNanosBySender.put(check.getSenderId(), nowNanos), nowNanos);
     NavigableSet<String> prefixes = new TreeSet<>(check.getPrefixesList());
-    List<Integer> missingShardIds = listMissingShardIds(shardIds, ShardServer::isShardLeader);
+    List<Integer> missingShardIds = listMissingShardIds(source, ShardServer::isShardLeader);
     // A follower may still list deleted topics and segments.
     List<Integer> ledShardIds =
         shardIds.stream().filter(shardId -> !missingShardIds.contains(shardId)).toList();
@@ -156,10 +162,12 @@ final class LocalUsage {
         callback);
   }
 
-  private List<Integer> listMissingShardIds(
-      List<Integer> shardIds, BiPredicate<ShardServer, Integer> isCurrent) {
+  private List<Integer> listMissingShardIds(UsageSource source, BiPredicate<ShardServer, Integer> isCurrent) {
     ShardServer shards = broker.controlLoop().shardServer();
-    return shardIds.stream().filter(shardId -> !isCurrent.test(shards, shardId)).toList();
+    return IntStream.range(0, source.getShardIdsCount())
+        .filter(index -> !isCurrent.test(shards, source.getShardIds(index)) || !shards.hasInterval(source.getShardIds(index), source.getIntervalEpochs(index)))
+        .mapToObj(source::getShardIds)
+        .toList();
   }
 
   private void measureTopics(

@@ -78,7 +78,7 @@ final class UsageCollector {
           .filter(Objects::nonNull)
           .findFirst()
           .ifPresentOrElse(
-              source -> source.addShardIds(shard.getShardId()),
+              source -> source.addShardIds(shard.getShardId()).addIntervalEpochs(shard.getIntervalEpoch()),
               () -> missing.addMissingShardIds(shard.getShardId()));
     }
     sourcesById.values().forEach(request::addSources);

@@ -1,5 +1,11 @@
 package io.seglog.membership.gossip.table;
 
+import java.util.Objects;
+import java.util.stream.Stream;
+
+import io.seglog.membership.ShardIntervals;
+import io.seglog.protocol.message.ShardSplit;
+
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.VersionedCache;
 import io.seglog.protocol.Hashes;
@@ -70,7 +76,7 @@ public final class ShardTable implements ShardMap {
       // Nobody waits for a change of voters, and replacing a rack causes dozens of them.
       disseminator.spreadShard(
           shard,
-          previous == null || previous.getTerm() != shard.getTerm() || !previous.hasLeaderId());
+          previous == null || previous.getTerm() != shard.getTerm() || previous.getIntervalEpoch() != shard.getIntervalEpoch() || !previous.hasLeaderId());
     }
   }
 
@@ -84,6 +90,14 @@ public final class ShardTable implements ShardMap {
     ShardInfo previous = findShard(shard.getShardId());
     if (previous != null && VERSION_ORDER.compare(shard, previous) <= 0) {
       return false;
+    }
+    // Storing the children first leaves no hash without a shard.
+    for (ShardSplit split : shard.getSplitsList()) {
+      storeShard(
+          ShardIntervals.describeChild(shard, split).toBuilder()
+              .setTerm(split.getTerm())
+              .addAllVoterIds(shard.getVoterIdsList())
+              .build());
     }
     shardsById.put(shard.getShardId(), shard);
     checksum ^= computeChecksum(shard) ^ (previous == null ? 0 : computeChecksum(previous));
@@ -106,7 +120,12 @@ public final class ShardTable implements ShardMap {
   }
 
   private Index buildIndex() {
-    List<ShardInfo> shards = List.copyOf(shardsById.values());
+    List<ShardInfo> shards =
+        shardsById.values().stream()
+            .filter(shard -> !shard.hasParentShardId())
+            .flatMap(this::streamSubtree)
+            .sorted(Comparator.comparingInt(ShardInfo::getShardId))
+            .toList();
     NavigableMap<Integer, ShardInfo> shardsByFirstHash = new TreeMap<>();
     shards.forEach(shard -> shardsByFirstHash.put(shard.getFirstHash(), shard));
     long firstUncoveredHash = 0;
@@ -117,5 +136,13 @@ public final class ShardTable implements ShardMap {
     }
     return new Index(
         shardsByFirstHash, firstUncoveredHash > Integer.MAX_VALUE ? shards : List.of());
+  }
+
+private Stream<ShardInfo> streamSubtree(ShardInfo shard) {
+    return Stream.concat(
+        Stream.of(shard),
+        shard.getSplitsList().stream()
+            .map(split -> Objects.requireNonNull(findShard(split.getChildId())))
+            .flatMap(this::streamSubtree));
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 public final class ClusterPlans {
   static final int MAX_SHARD_COUNT = 1024;
 
-  private static final int MIN_DEFAULT_SHARD_COUNT = 16;
+  public static final int MIN_DEFAULT_SHARD_COUNT = 16;
   private static final int BROKERS_PER_DEFAULT_SHARD = 8;
   private static final long NAME_HASH_COUNT = 1L << 31;
 
@@ -29,15 +29,16 @@ public final class ClusterPlans {
     }
   }
 
+  public static int computeDefaultShardCount(int brokerCount) {
+    return Math.clamp(brokerCount / BROKERS_PER_DEFAULT_SHARD, MIN_DEFAULT_SHARD_COUNT, MAX_SHARD_COUNT);
+  }
+
   /** A {@code requestedShardCount} of 0 selects the default. */
   static ClusterPlan createPlan(List<Member> brokers, int requestedShardCount) {
     int shardCount =
         requestedShardCount > 0
             ? requestedShardCount
-            : Math.clamp(
-                brokers.size() / BROKERS_PER_DEFAULT_SHARD,
-                MIN_DEFAULT_SHARD_COUNT,
-                MAX_SHARD_COUNT);
+            : computeDefaultShardCount(brokers.size());
     ClusterPlan.Builder plan = ClusterPlan.newBuilder();
     brokers.forEach(broker -> plan.addFounderIncarnations(broker.identity().getIncarnation()));
     for (List<MemberId> voters : ShardPlacement.assignInitialVoters(brokers, shardCount)) {

@@ -1,0 +1,87 @@
+package io.seglog.metadata.hosting;
+
+import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
+import io.seglog.raft.Configurations;
+import io.seglog.runtime.EventLoop;
+import java.util.HashSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.seglog.protocol.message.raft.RaftRecord;
+import io.seglog.raft.RaftSnapshot;
+import io.seglog.metadata.hosting.store.RaftStore;
+import java.util.Set;
+import io.seglog.raft.StoredState;
+
+/** Starts the local voter of each child that a local replica retains, unless it has had a log. */
+final class ChildFounder {
+  private static final Logger LOG = LoggerFactory.getLogger(ChildFounder.class);
+
+  private final ReplicaTable replicas;
+  private final Set<Integer> pendingShardIds = new HashSet<>();
+
+  ChildFounder(ReplicaTable replicas) {
+    this.replicas = replicas;
+  }
+
+  /** Returns whether the first snapshot of a child is being encoded. */
+  boolean isFounding(int shardId) {
+    return pendingShardIds.contains(shardId);
+  }
+
+  /**
+   * Has no effect if it is repeated, as after a restart.
+   *
+   * @param predatesSplit no earlier process can have voted or acknowledged as this member
+   */
+  void foundChild(RetainedChild child, boolean predatesSplit) {
+    HostingContext context = replicas.getContext();
+    int shardId = ClusterPlans.decodeInterval(child.getConfiguration()).getShardId();
+    if (!Configurations.isVoter(child.getConfiguration(), context.localId())
+        || !pendingShardIds.add(shardId)) {
+      return;
+    }
+    EventLoop eventLoop = context.environment().eventLoop();
+    context
+        .snapshotWorker()
+        .execute(
+            () -> {
+              try {
+                RaftSnapshot snapshot = child.encodeSnapshot();
+                eventLoop.execute(() -> startChild(shardId, snapshot, predatesSplit));
+              } catch (RuntimeException | AssertionError e) {
+                LOG.error("The first snapshot of shard {} cannot be encoded", shardId, e);
+                context.metrics().replicaFailureCount.increment();
+              }
+              eventLoop.execute(() -> pendingShardIds.remove(shardId));
+            });
+  }
+
+  private void startChild(int shardId, RaftSnapshot snapshot, boolean predatesSplit) {
+    long foundingTerm = FoundingTerms.getFoundingTerm(snapshot.lastPosition().getTerm());
+    replicas.discardOlderLog(shardId, foundingTerm);
+    RaftStore store = replicas.getContext().store();
+    StoredState previous = replicas.findUnusedState(shardId);
+    if (previous == null
+        || store.hasFailed()
+        || replicas.getNewestFoundingTerm(shardId) > foundingTerm) {
+      return;
+    }
+    LOG.info("Starting shard {} from the split of its parent", shardId);
+    StoredState founding = previous.withFoundingSnapshot(snapshot);
+    // After a crash, a snapshot without this hard state would count toward no quorum.
+    store.writeRecord(
+        shardId,
+        RaftRecord.newBuilder().setHardState(founding.checkpoint().getHardState()).build(),
+        () -> {});
+    replicas
+        .replaceReplica(shardId, "a split replaced it", founding, () -> {})
+        .updateNode(
+            node -> {
+              if (predatesSplit) {
+                node.skipRecovery();
+              }
+              node.startCampaign(node.getTerm());
+            });
+    replicas.getContext().metrics().foundedChildCount.increment();
+  }
+}

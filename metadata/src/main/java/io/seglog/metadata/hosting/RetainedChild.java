@@ -1,0 +1,84 @@
+package io.seglog.metadata.hosting;
+
+import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.raft.Configuration;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import io.seglog.protocol.message.raft.LogPosition;
+import io.seglog.protocol.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import io.seglog.raft.RaftSnapshot;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.SnapshotHeader;
+import java.util.stream.Stream;
+import java.util.function.Supplier;
+
+/**
+ * The first snapshot of a child. The parent's snapshots include it until every voter of the child
+ * has it, because a voter that installs one of them never applies the split.
+ */
+final class RetainedChild {
+  private final SnapshotHeader header;
+  private @Nullable Supplier<List<ByteString>> encoder;
+  private volatile List<ByteString> chunks;
+
+  /** The child continues from the {@code position} of the entry with {@code parentConfiguration}. */
+  RetainedChild(
+      LogPosition position,
+      Configuration parentConfiguration,
+      ShardInfo child,
+      Supplier<List<ByteString>> encoder) {
+    this.encoder = encoder;
+    chunks = List.of();
+    header =
+        SnapshotHeader.newBuilder()
+            .setLastPosition(position)
+            .setConfiguration(parentConfiguration.toBuilder().setGroupContext(child.toByteString()))
+            .build();
+  }
+
+  /** Reads the start of a snapshot from {@link #prependTo}. */
+  RetainedChild(List<ByteString> snapshotChunks) {
+    try {
+      header = SnapshotHeader.parseFrom(snapshotChunks.getFirst());
+    } catch (InvalidProtocolBufferException e) {
+      throw new MalformedDataException("the first chunk is not a SnapshotHeader", e);
+    }
+    chunks = List.copyOf(snapshotChunks.subList(1, 1 + header.getChunkCount()));
+  }
+
+  /** Returns the position of the split in the parent's log. */
+  LogPosition getPosition() {
+    return header.getLastPosition();
+  }
+
+  Configuration getConfiguration() {
+    return header.getConfiguration();
+  }
+
+  long getSizeBytes() {
+    return chunks.stream().mapToLong(ByteString::size).sum();
+  }
+
+  /** The first call blocks. */
+  synchronized RaftSnapshot encodeSnapshot() {
+    if (encoder != null) {
+      chunks = encoder.get();
+      encoder = null;
+    }
+    return RaftSnapshot.fromHeader(header, chunks);
+  }
+
+  /** Returns the child's header and chunks, followed by {@code parentChunks}. Blocks. */
+  List<ByteString> prependTo(List<ByteString> parentChunks) {
+    RaftSnapshot snapshot = encodeSnapshot();
+    return Stream.of(List.of(snapshot.toHeader().toByteString()), snapshot.chunks(), parentChunks)
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Returns the parent's part of the {@code snapshotChunks} from which this child was read. */
+  List<ByteString> removeFrom(List<ByteString> snapshotChunks) {
+    return snapshotChunks.subList(1 + chunks.size(), snapshotChunks.size());
+  }
+}
