@@ -1,5 +1,10 @@
 package io.seglog.simulation;
 
+import io.seglog.simulation.fault.RandomSplits;
+
+import io.seglog.metadata.hosting.HostingSettings;
+import io.seglog.metadata.MetadataSettings;
+
 import io.seglog.history.History;
 import io.seglog.history.Violation;
 import io.seglog.runtime.simulated.Simulator;
@@ -37,6 +42,9 @@ public final class Simulation {
   private static final int CPU_LIMIT_SEED_PERIOD = 3;
   private static final int LARGE_VALUE_SEED_PERIOD = 10;
 
+  /** One seed of each period has manual splits, and another has automatic ones. */
+  private static final int SPLIT_SEED_PERIOD = 4;
+
   private final long seed;
   private final Simulator simulator;
   private final Scenario scenario;
@@ -49,7 +57,11 @@ public final class Simulation {
     simulator = new Simulator(seed);
     var sampler = new Sampler(simulator.getRandom());
     scenario = Scenario.drawScenario(sampler);
-    cluster = new SimulatedCluster(simulator, scenario.drawProfile(sampler));
+    ClusterProfile profile = scenario.drawProfile(sampler);
+    if (seed % SPLIT_SEED_PERIOD == 3) {
+      profile = profile.withSetting(MetadataSettings.SPLIT_RANGES, 2).withSetting(HostingSettings.SPLIT_INTERVAL, "5s").withSetting(HostingSettings.AUTOMATIC_SPLITS, true);
+    }
+    cluster = new SimulatedCluster(simulator, profile);
     boolean hasLargeValues = seed % LARGE_VALUE_SEED_PERIOD == 0;
     // The CPU model overstates the cost of large values, so that they would overload the brokers.
     if (seed % CPU_LIMIT_SEED_PERIOD == 0 && !hasLargeValues) {
@@ -77,10 +89,13 @@ public final class Simulation {
   public SimulationResult runSimulation() {
     try {
       startCluster();
+      Optional<RandomSplits> splits = Optional.of(cluster).filter(_ -> seed % SPLIT_SEED_PERIOD == 1).map(RandomSplits::new);
       do {
         workload.getMonitor().requireAvailability(_ -> false, Duration.ZERO);
         workload.setRunning(true);
-        scenario.runRound(cluster, workload);
+        splits.ifPresent(operator -> operator.setRunning(true));
+scenario.runRound(cluster, workload);
+splits.ifPresent(operator -> operator.setRunning(false));
         awaitHealing();
       } while (cluster.getSampler().drawBoolean(0.2));
       verifyRecords();

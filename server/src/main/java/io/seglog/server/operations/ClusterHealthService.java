@@ -60,7 +60,14 @@ public final class ClusterHealthService {
             shards,
             request,
             new HealthReport(control.membership(), control.rpc().getRefusedBrokers(), audits),
-            callback));
+            result -> {
+              // A shard that has split since the start has not answered, but is not unavailable.
+              if (control.membership().getShardMap().listShards().size() != shards.size()) {
+                scanShards(request, callback);
+              } else {
+                callback.accept(result);
+              }
+            }));
   }
 
   /** Asks only the brokers whose complete audit gossip has not reported. */

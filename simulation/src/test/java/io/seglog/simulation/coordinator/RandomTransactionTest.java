@@ -1,5 +1,7 @@
 package io.seglog.simulation.coordinator;
 
+import io.seglog.simulation.fault.RandomSplits;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
@@ -39,6 +41,12 @@ final class RandomTransactionTest {
     assertThat(runSeed(seed)).isEmpty();
   }
 
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void findsNoViolationWhileShardsSplit(long seed) {
+    assertThat(runSeed(seed, /* splitsShards= */ true)).isEmpty();
+  }
+
   /** Lets {@link ParticipantMutationTest} require a wrong answer, and not only a stall or crash. */
   void findsNoWrongAnswer() {
     for (long seed = 1; seed <= 30; seed++) {
@@ -52,6 +60,10 @@ final class RandomTransactionTest {
   }
 
   static List<Violation> runSeed(long seed) {
+    return runSeed(seed, /* splitsShards= */ false);
+  }
+
+  private static List<Violation> runSeed(long seed, boolean splitsShards) {
     var simulator = new Simulator(seed);
     var sampler = new Sampler(simulator.getRandom());
     var cluster = new SimulatedCluster(simulator, ClusterProfile.drawProfile(sampler, 3, 9));
@@ -61,6 +73,7 @@ final class RandomTransactionTest {
     try {
       awaitRecovery(cluster);
       var workload = new TransactionWorkload(cluster);
+if (splitsShards) { new RandomSplits(cluster); }
       simulator.runFor(sampler.drawDuration(100, 5000));
       if (sampler.drawBoolean(0.15)) {
         stopEachShard(cluster);
@@ -80,7 +93,8 @@ final class RandomTransactionTest {
                   .filter(_ ->
                       cluster.getHistory().getTransactions().countCommits() < commitCount + 20));
       verifyFinalState(workload);
-    } catch (AssertionError | RuntimeException e) {
+assertThat(cluster.sumCounters().get("shard_splits") > 0).isEqualTo(splitsShards);
+} catch (AssertionError | RuntimeException e) {
       if (!cluster.getHistory().hasViolations()) {
         cluster.getHistory().addViolation(e);
       }

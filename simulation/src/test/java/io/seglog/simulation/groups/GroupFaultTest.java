@@ -1,5 +1,11 @@
 package io.seglog.simulation.groups;
 
+import java.util.Objects;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.membership.ShardMap;
+import org.junit.jupiter.api.Test;
+import io.seglog.protocol.TopicNames;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
@@ -180,6 +186,48 @@ class GroupFaultTest {
           cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(0, 400));
           injectFault(cluster, members);
         });
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void keepsAcknowledgedCommitsWhileShardsSplit(long seed) {
+    checkCommitsUnderFaults(
+        seed,
+        (cluster, members) -> {
+          endFaults(cluster);
+          cluster.runUntil(() -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+          cluster.simulator.runFor(Duration.ofSeconds(3));
+          ShardMap shardMap = cluster.brokers.getShardMap();
+          for (String name : List.of("clicks", GroupCluster.GROUP)) {
+            cluster.admin.splitShard(Objects.requireNonNull(shardMap.findShardByHash(TopicNames.hashName(name))), _ -> {});
+          }
+          cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(1, 400));
+          injectFault(cluster, members);
+        });
+  }
+
+  @Test
+  void keepsMembersAndOffsetsThatMoveToChild() {
+    var cluster = new GroupCluster(3);
+    cluster.createTopic("clicks", 2);
+    TestMember member = cluster.addMember("clicks");
+    member.awaitRangeCount(2);
+    assertThat(member.commitOffset(5).isSuccess()).isTrue();
+    GroupSession.Assignment assignment = member.assignment;
+
+    for (String name : List.of("clicks", GroupCluster.GROUP)) {
+      ShardInfo child; do { ShardInfo parent = Objects.requireNonNull(cluster.brokers.getShardMap().findShardByHash(TopicNames.hashName(name)));
+        
+        child = cluster.awaitValue(callback -> cluster.admin.splitShard(parent, callback));
+        cluster.simulator.runFor(Duration.ofSeconds(1));
+      } while (!ShardIntervals.ownsHash(child, TopicNames.hashName(name)));
+    }
+    cluster.getCoordinator().getMachine().killProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.fetchOffsets("clicks")).containsExactly(5L, 5L);
+    assertThat(member.commitOffset(6).isSuccess()).isTrue();
+    assertThat(member.assignment).isEqualTo(assignment);
   }
 
   private static void checkCommitsUnderFaults(
