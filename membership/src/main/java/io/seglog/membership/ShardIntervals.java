@@ -1,8 +1,8 @@
 package io.seglog.membership;
 
-import java.util.List;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardSplit;
+import java.util.List;
 
 /** Computes how splits divide the hashes and the shard ids. */
 public final class ShardIntervals {
@@ -15,10 +15,12 @@ public final class ShardIntervals {
     return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();
   }
 
-  /**
-   * Returns {@code shard} after its next split. In an epoch, all ids are below {@code
-   * initialShardCount << epoch}, so adding that gives an id that no other split selects.
-   */
+  /** In an epoch, all ids are below {@code initialShardCount << epoch}, so this one is unique. */
+  public static int computeChildId(ShardInfo shard, int initialShardCount) {
+    return shard.getShardId() + (initialShardCount << shard.getIntervalEpoch());
+  }
+
+  /** Returns {@code shard} after a split in {@code term}. */
   public static ShardInfo splitShard(ShardInfo shard, int initialShardCount, long term) {
     int middleHash = computeMiddleHash(shard);
     return shard.toBuilder()
@@ -27,7 +29,7 @@ public final class ShardIntervals {
         .setRetainsChild(true)
         .addSplits(
             ShardSplit.newBuilder()
-                .setChildId(shard.getShardId() + (initialShardCount << shard.getIntervalEpoch()))
+                .setChildId(computeChildId(shard, initialShardCount))
                 .setFirstHash(middleHash + 1)
                 .setLastHash(shard.getLastHash())
                 .setIntervalEpoch(shard.getIntervalEpoch() + 1)

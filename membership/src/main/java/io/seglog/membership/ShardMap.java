@@ -12,8 +12,8 @@ public interface ShardMap {
   int NO_SHARD_ID = -1;
 
   /**
-   * Returns all shards in id order, or an empty list until their intervals cover every hash. A child
-   * counts only while its parent lists it, so no intervals overlap. The ids may have gaps.
+   * Returns all shards in id order, or an empty list until their intervals cover every hash. A
+   * child counts only while its parent lists it, so no intervals overlap. The ids may have gaps.
    */
   List<ShardInfo> listShards();
 
@@ -25,6 +25,11 @@ public interface ShardMap {
   default int getShardId(int nameHash) {
     ShardInfo shard = findShardByHash(nameHash);
     return shard == null ? NO_SHARD_ID : shard.getShardId();
+  }
+
+  /** Returns 0 while {@link #listShards} is empty. */
+  default int countInitialShards() {
+    return (int) listShards().stream().filter(shard -> !shard.hasParentShardId()).count();
   }
 
   /** Stores and gossips {@code shard} if it is newer than the known value. Control loop only. */

@@ -35,7 +35,11 @@ public final class MetadataSettings {
           "Number of ranges beyond which a shard refuses new ones.");
   public static final Setting<Integer> SPLIT_RANGES =
       Setting.ofInteger(
-          "metadata.split.ranges", 16_384, 1, Integer.MAX_VALUE, "Number of ranges beyond which a shard splits.");
+          "metadata.split.ranges",
+          16_384,
+          1,
+          Integer.MAX_VALUE,
+          "Number of ranges beyond which a shard splits.");
   public static final Setting<Long> SPLIT_BYTES =
       Setting.ofBytes(
           "metadata.split.bytes",
@@ -87,7 +91,9 @@ public final class MetadataSettings {
           QUEUE_BYTES,
           CACHE_BYTES,
           STATE_BYTES,
-          SHARD_MAX_RANGES, SPLIT_RANGES, SPLIT_BYTES,
+          SHARD_MAX_RANGES,
+          SPLIT_RANGES,
+          SPLIT_BYTES,
           SHARD_MAX_OFFSET_BYTES,
           SHARD_MAX_REGISTER_BYTES,
           REGISTER_PRINCIPAL_PERCENT);

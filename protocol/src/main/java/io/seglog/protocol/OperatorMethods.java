@@ -1,8 +1,5 @@
 package io.seglog.protocol;
 
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.protocol.message.SplitShardRequest;
-
 import io.seglog.protocol.message.AccessDescription;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.BrokerStatusRequest;
@@ -21,6 +18,8 @@ import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardBackupChunk;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.SplitShardRequest;
 import io.seglog.protocol.message.UploadShardBackupResponse;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;

@@ -60,7 +60,9 @@ public record StoredState(RaftRecord checkpoint, RaftSnapshot snapshot) {
     return !hasLog() && !hardState.hasVoteFloor() && !hardState.hasDamagedLogEnd();
   }
 
-  /** Makes an {@linkplain #isUnused unused} member a founding voter that keeps its term and vote. */
+  /**
+   * Makes an {@linkplain #isUnused unused} member a founding voter that keeps its term and vote.
+   */
   public StoredState withFoundingSnapshot(RaftSnapshot foundingSnapshot) {
     var log = new RaftLog();
     log.resetTo(foundingSnapshot);

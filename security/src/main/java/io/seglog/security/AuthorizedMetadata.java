@@ -32,7 +32,7 @@ record AuthorizedMetadata(MetadataService metadata, TopicAuthorizer authorizer, 
   /** A caller continues after the last name of a page, so only the final page may be empty. */
   private void listTopics(
       Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
-ListTopics request = operation.getListTopics();
+    ListTopics request = operation.getListTopics();
     metadata.submitOperation(
         operation.toBuilder().setListTopics(request.toBuilder().clearLimit()).build(),
         timeoutNanos,
@@ -46,7 +46,11 @@ ListTopics request = operation.getListTopics();
               if (page.getTopicsCount() == 0 && page.getHasMore()) {
                 String lastName = result.getTopicPage().getTopicsList().getLast().getName();
                 listTopics(
-                    operation.toBuilder().setListTopics(request.toBuilder().setAfterName(lastName)).build(), timeoutNanos, callback);
+                    operation.toBuilder()
+                        .setListTopics(request.toBuilder().setAfterName(lastName))
+                        .build(),
+                    timeoutNanos,
+                    callback);
               } else {
                 callback.accept(
                     Result.ofValue(OperationResult.newBuilder().setTopicPage(page).build()));

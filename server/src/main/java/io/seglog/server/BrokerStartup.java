@@ -1,13 +1,12 @@
 package io.seglog.server;
 
-import io.seglog.protocol.OperatorMethods;
-import io.seglog.metadata.admin.ShardSplitHandler;
-
 import io.seglog.kafka.KafkaListener;
 import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.gateway.LinkMonitor;
+import io.seglog.metadata.admin.ShardSplitHandler;
+import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -194,7 +193,12 @@ final class BrokerStartup {
     OperatorServices.startServices(broker);
     ShardRecoveryService.startServices(broker);
     ControlLoop shardLoop = broker.controlLoop();
-    shardLoop.rpc().registerMethod(OperatorMethods.SPLIT_SHARD, new ShardSplitHandler(shardLoop.router(), shardLoop.membership().getShardMap())::handleRequest);
+    shardLoop
+        .rpc()
+        .registerMethod(
+            OperatorMethods.SPLIT_SHARD,
+            new ShardSplitHandler(shardLoop.router(), shardLoop.membership().getShardMap())
+                ::handleRequest);
     UsageServices.startServices(broker);
     LoadBalancer.startBalancing(broker);
     var nodesByService = new ArrayList<RpcNode>(List.of(broker.controlLoop().rpc()));

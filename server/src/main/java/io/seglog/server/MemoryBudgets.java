@@ -48,7 +48,7 @@ final class MemoryBudgets {
           new Budget(ReplicationSettings.PRODUCER_STATE_BYTES, 8, Kind.BUFFERS_PER_LOOP),
           new Budget(ReplicationSettings.RANGE_STATE_BYTES, 2, Kind.STATE),
           new Budget(MetadataSettings.STATE_BYTES, 3, Kind.STATE),
-new Budget(MetadataSettings.SPLIT_BYTES, 16, Kind.STATE),
+          new Budget(MetadataSettings.SPLIT_BYTES, 16, Kind.STATE),
           new Budget(GroupSettings.MEMORY_BYTES, 8, Kind.STATE),
           new Budget(CompactionSettings.INDEX_BYTES, 6, Kind.STATE),
           new Budget(MetadataSettings.QUEUE_BYTES, 32, Kind.BUFFERS),

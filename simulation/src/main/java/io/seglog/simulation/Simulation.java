@@ -1,12 +1,9 @@
 package io.seglog.simulation;
 
-import io.seglog.simulation.fault.RandomSplits;
-
-import io.seglog.metadata.hosting.HostingSettings;
-import io.seglog.metadata.MetadataSettings;
-
 import io.seglog.history.History;
 import io.seglog.history.Violation;
+import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.Sampler;
@@ -14,6 +11,7 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.simulation.fault.FaultInjector;
 import io.seglog.simulation.fault.FaultType;
+import io.seglog.simulation.fault.RandomSplits;
 import io.seglog.simulation.workload.Workload;
 import io.seglog.simulation.workload.WorkloadTopic;
 import java.time.Duration;
@@ -59,7 +57,11 @@ public final class Simulation {
     scenario = Scenario.drawScenario(sampler);
     ClusterProfile profile = scenario.drawProfile(sampler);
     if (seed % SPLIT_SEED_PERIOD == 3) {
-      profile = profile.withSetting(MetadataSettings.SPLIT_RANGES, 2).withSetting(HostingSettings.SPLIT_INTERVAL, "5s").withSetting(HostingSettings.AUTOMATIC_SPLITS, true);
+      profile =
+          profile
+              .withSetting(MetadataSettings.SPLIT_RANGES, 2)
+              .withSetting(HostingSettings.SPLIT_INTERVAL, "5s")
+              .withSetting(HostingSettings.AUTOMATIC_SPLITS, true);
     }
     cluster = new SimulatedCluster(simulator, profile);
     boolean hasLargeValues = seed % LARGE_VALUE_SEED_PERIOD == 0;
@@ -89,13 +91,14 @@ public final class Simulation {
   public SimulationResult runSimulation() {
     try {
       startCluster();
-      Optional<RandomSplits> splits = Optional.of(cluster).filter(_ -> seed % SPLIT_SEED_PERIOD == 1).map(RandomSplits::new);
+      Optional<RandomSplits> splits =
+          Optional.of(cluster).filter(_ -> seed % SPLIT_SEED_PERIOD == 1).map(RandomSplits::new);
       do {
         workload.getMonitor().requireAvailability(_ -> false, Duration.ZERO);
         workload.setRunning(true);
         splits.ifPresent(operator -> operator.setRunning(true));
-scenario.runRound(cluster, workload);
-splits.ifPresent(operator -> operator.setRunning(false));
+        scenario.runRound(cluster, workload);
+        splits.ifPresent(operator -> operator.setRunning(false));
         awaitHealing();
       } while (cluster.getSampler().drawBoolean(0.2));
       verifyRecords();

@@ -23,11 +23,16 @@ import picocli.CommandLine.Parameters;
 @Command(description = "Inspects, splits, backs up and recovers the metadata shards.")
 public final class ShardCommand {
   record ShardRow(
-      int id, @Nullable Integer leader, List<Integer> voters, long term, int generation, String share) {}
+      int id,
+      @Nullable Integer leader,
+      List<Integer> voters,
+      long term,
+      int generation,
+      String share) {}
 
   record SplitResult(int id, int childId) {}
 
-private final Terminal terminal;
+  private final Terminal terminal;
 
   public ShardCommand(Terminal terminal) {
     this.terminal = terminal;
@@ -65,10 +70,10 @@ private final Terminal terminal;
       ClusterBackup.Report report = new ClusterBackup(admin, outputDirectory).writeFiles();
       terminal.printResult(options.json, report, report.formatSummary());
       CommandException.requireCompleteOutput(report.describeFailures());
-}
-}
+    }
+  }
 
-@Command(
+  @Command(
       name = "split",
       description = {
         "Gives half of a shard's topics and groups to a new shard. No records move.",
@@ -189,7 +194,10 @@ private final Terminal terminal;
         shard.getShardId(),
         shard.hasLeaderId() ? shard.getLeaderId() : null,
         shard.getVoterIdsList(),
-        shard.getTerm(), shard.getGeneration(),
-        "1/" + Math.round((Integer.MAX_VALUE + 1.0) / (shard.getLastHash() + 1.0 - shard.getFirstHash())));
+        shard.getTerm(),
+        shard.getGeneration(),
+        "1/"
+            + Math.round(
+                (Integer.MAX_VALUE + 1.0) / (shard.getLastHash() + 1.0 - shard.getFirstHash())));
   }
 }

@@ -1,7 +1,5 @@
 package io.seglog.client.admin;
 
-import io.seglog.protocol.message.ShardInfo;
-
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
@@ -31,6 +29,7 @@ import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardBackupChunk;
 import io.seglog.protocol.message.ShardBackupHeader;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionalIdDescription;

@@ -1,8 +1,5 @@
 package io.seglog.client.admin;
 
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.protocol.message.SplitShardRequest;
-
 import com.google.protobuf.MessageLite;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.ControlClient;
@@ -49,6 +46,8 @@ import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardBackupChunk;
 import io.seglog.protocol.message.ShardBackupHeader;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.SplitShardRequest;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UploadShardBackupResponse;
@@ -421,10 +420,13 @@ public final class AdminCore {
   public void uploadShardBackup(
       ShardBackupChunk chunk, Consumer<Result<UploadShardBackupResponse>> callback) {
     control.call(OperatorMethods.UPLOAD_SHARD_BACKUP, chunk, timeoutNanos, callback);
-}
+  }
 
   public void splitShard(ShardInfo shard, Consumer<Result<ShardInfo>> callback) {
-    var request = SplitShardRequest.newBuilder().setShardId(shard.getShardId()).setIntervalEpoch(shard.getIntervalEpoch());
+    var request =
+        SplitShardRequest.newBuilder()
+            .setShardId(shard.getShardId())
+            .setIntervalEpoch(shard.getIntervalEpoch());
     control.call(OperatorMethods.SPLIT_SHARD, request.build(), timeoutNanos, callback);
   }
 

@@ -1,7 +1,5 @@
 package io.seglog.client.admin;
 
-import io.seglog.protocol.message.ShardInfo;
-
 import io.seglog.client.common.ControlClient;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
@@ -13,6 +11,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import java.util.ArrayList;

@@ -110,8 +110,7 @@ final class CatalogScan {
   /** {@code shards} must not be empty. */
   void scanShards(List<ShardInfo> shards) {
     shards.forEach(shard ->
-        requestPage(
-            new Cursor(shard, ""), FIRST_PAGE_TOPIC_COUNT, FIRST_PAGE_ROUTE_COUNT));
+        requestPage(new Cursor(shard, ""), FIRST_PAGE_TOPIC_COUNT, FIRST_PAGE_ROUTE_COUNT));
   }
 
   EncodedListing getListing() {
@@ -172,7 +171,10 @@ final class CatalogScan {
     context
         .getMetadata()
         .submitOperation(
-            Operation.newBuilder().setListTopics(request).setIntervalEpoch(cursor.shard().getIntervalEpoch()).build(),
+            Operation.newBuilder()
+                .setListTopics(request)
+                .setIntervalEpoch(cursor.shard().getIntervalEpoch())
+                .build(),
             ShardMonitor.LOOKUP_TIMEOUT_NANOS,
             result -> {
               if (result.isSuccess()) {
@@ -321,7 +323,8 @@ final class CatalogScan {
           completePage();
         };
     new ReplicaListing(
-            context, cursor.shard().getIntervalEpoch(),
+            context,
+            cursor.shard().getIntervalEpoch(),
             topics -> addRouteHints(cursor.shard().getShardId(), topics, remainingNames),
             () -> {
               if (hasRouteHints && !answeredShardIds.contains(cursor.shard().getShardId())) {

@@ -2,13 +2,10 @@ package io.seglog.kafka.metadata;
 
 import io.seglog.membership.ShardIntervals;
 import io.seglog.protocol.TopicNames;
-
-import java.util.LinkedHashMap;
 import io.seglog.protocol.message.ShardInfo;
-
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -23,7 +20,9 @@ final class ListedNames {
 
   void addNames(ShardInfo shard, List<String> names) {
     if (!names.isEmpty()) {
-      pagesByInterval.computeIfAbsent(new Interval(shard.getFirstHash(), shard.getLastHash()), _ -> new ArrayList<>())
+      pagesByInterval
+          .computeIfAbsent(
+              new Interval(shard.getFirstHash(), shard.getLastHash()), _ -> new ArrayList<>())
           .add(String.join(SEPARATOR, names));
     }
   }
@@ -31,10 +30,13 @@ final class ListedNames {
   /** {@code shard} may result from a split since the listing. */
   List<String> listNamesAfter(ShardInfo shard, String afterName) {
     return pagesByInterval.entrySet().stream()
-        .filter(entry -> entry.getKey().firstHash() <= shard.getLastHash() && entry.getKey().lastHash() >= shard.getFirstHash())
+        .filter(entry ->
+            entry.getKey().firstHash() <= shard.getLastHash()
+                && entry.getKey().lastHash() >= shard.getFirstHash())
         .flatMap(entry -> entry.getValue().stream())
         .flatMap(page -> Arrays.stream(page.split(SEPARATOR, -1)))
-        .filter(name -> name.compareTo(afterName) > 0).filter(name -> ShardIntervals.ownsHash(shard, TopicNames.hashName(name)))
+        .filter(name -> name.compareTo(afterName) > 0)
+        .filter(name -> ShardIntervals.ownsHash(shard, TopicNames.hashName(name)))
         .toList();
   }
 }

@@ -27,7 +27,10 @@ import java.util.function.Predicate;
  * @param callback runs at the end, also if no replica answers
  */
 record ReplicaListing(
-    AdapterContext context, int intervalEpoch, Predicate<List<TopicSummary>> visitor, Runnable callback) {
+    AdapterContext context,
+    int intervalEpoch,
+    Predicate<List<TopicSummary>> visitor,
+    Runnable callback) {
   private record Reply(Member voter, TopicPage page) {}
 
   /** Continues with the one of {@code voters} that knows the most topics. */
@@ -36,7 +39,8 @@ record ReplicaListing(
         ShardRequest.newBuilder()
             .setShardId(request.getShardId())
             .setAllowsStaleListing(true)
-            .addOperations(Operation.newBuilder().setListTopics(request).setIntervalEpoch(intervalEpoch))
+            .addOperations(
+                Operation.newBuilder().setListTopics(request).setIntervalEpoch(intervalEpoch))
             .build();
     FanOut.<Member, Optional<Reply>>collectValues(
         voters,

@@ -65,7 +65,9 @@ final class ShardScan<T> {
 
   private void requestPage(ShardInfo shard, @Nullable T lastItem) {
     metadata.submitOperation(
-        query.requestFactory().createRequest(shard.getShardId(), lastItem).toBuilder().setIntervalEpoch(shard.getIntervalEpoch()).build(),
+        query.requestFactory().createRequest(shard.getShardId(), lastItem).toBuilder()
+            .setIntervalEpoch(shard.getIntervalEpoch())
+            .build(),
         pageTimeoutNanos,
         result -> handlePage(shard, result));
   }

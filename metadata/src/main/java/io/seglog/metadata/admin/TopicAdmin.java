@@ -1,18 +1,13 @@
 package io.seglog.metadata.admin;
 
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.protocol.message.TopicPage;
-
-import io.seglog.metadata.operation.Operations;
-
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -24,6 +19,8 @@ import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.Environment;
@@ -174,7 +171,8 @@ public final class TopicAdmin {
       var emptyPage = OperationResult.newBuilder().setTopicPage(TopicPage.getDefaultInstance());
       environment.eventLoop().execute(() -> callback.accept(Result.ofValue(emptyPage.build())));
     } else {
-      metadata.submitOperation(operation.toBuilder().setIntervalEpoch(0).build(), timeoutNanos, callback);
+      metadata.submitOperation(
+          operation.toBuilder().setIntervalEpoch(0).build(), timeoutNanos, callback);
     }
   }
 

@@ -1,16 +1,16 @@
 package io.seglog.metadata.hosting;
 
 import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
+import io.seglog.metadata.hosting.store.RaftStore;
+import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.raft.Configurations;
+import io.seglog.raft.RaftSnapshot;
+import io.seglog.raft.StoredState;
 import io.seglog.runtime.EventLoop;
 import java.util.HashSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.seglog.protocol.message.raft.RaftRecord;
-import io.seglog.raft.RaftSnapshot;
-import io.seglog.metadata.hosting.store.RaftStore;
-import java.util.Set;
-import io.seglog.raft.StoredState;
 
 /** Starts the local voter of each child that a local replica retains, unless it has had a log. */
 final class ChildFounder {
@@ -43,17 +43,16 @@ final class ChildFounder {
     EventLoop eventLoop = context.environment().eventLoop();
     context
         .snapshotWorker()
-        .execute(
-            () -> {
-              try {
-                RaftSnapshot snapshot = child.encodeSnapshot();
-                eventLoop.execute(() -> startChild(shardId, snapshot, predatesSplit));
-              } catch (RuntimeException | AssertionError e) {
-                LOG.error("The first snapshot of shard {} cannot be encoded", shardId, e);
-                context.metrics().replicaFailureCount.increment();
-              }
-              eventLoop.execute(() -> pendingShardIds.remove(shardId));
-            });
+        .execute(() -> {
+          try {
+            RaftSnapshot snapshot = child.encodeSnapshot();
+            eventLoop.execute(() -> startChild(shardId, snapshot, predatesSplit));
+          } catch (RuntimeException | AssertionError e) {
+            LOG.error("The first snapshot of shard {} cannot be encoded", shardId, e);
+            context.metrics().replicaFailureCount.increment();
+          }
+          eventLoop.execute(() -> pendingShardIds.remove(shardId));
+        });
   }
 
   private void startChild(int shardId, RaftSnapshot snapshot, boolean predatesSplit) {
@@ -75,13 +74,12 @@ final class ChildFounder {
         () -> {});
     replicas
         .replaceReplica(shardId, "a split replaced it", founding, () -> {})
-        .updateNode(
-            node -> {
-              if (predatesSplit) {
-                node.skipRecovery();
-              }
-              node.startCampaign(node.getTerm());
-            });
+        .updateNode(node -> {
+          if (predatesSplit) {
+            node.skipRecovery();
+          }
+          node.startCampaign(node.getTerm());
+        });
     replicas.getContext().metrics().foundedChildCount.increment();
   }
 }

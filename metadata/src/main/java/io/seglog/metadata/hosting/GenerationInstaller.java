@@ -1,12 +1,15 @@
 package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
+import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.InstallGenerationRequest;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardReplicaSummary;
+import io.seglog.protocol.message.ShardSplit;
 import io.seglog.protocol.message.SurveyShardRequest;
 import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.SnapshotChunk;
@@ -18,6 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -64,6 +69,7 @@ public final class GenerationInstaller {
           .setExpectsLeader(
               replica.hasLeader() || (node.canCampaign() && node.isQuorumReachable()));
     }
+    describeSplits(shardId, summary);
     if (request.getFenceTerm() > summary.getFoundingTerm() && !summary.getExpectsLeader()) {
       replicas.getFences().raiseFence(shardId, request.getFenceTerm());
     }
@@ -114,5 +120,39 @@ public final class GenerationInstaller {
           RaftSnapshot.fromHeader(chunk.getHeader(), chunks),
           () -> callback.accept(Result.DONE));
     }
+  }
+
+  private void describeSplits(int shardId, ShardReplicaSummary.Builder summary) {
+    ShardInfo shard = context.shardMap().findShard(shardId);
+    if (shard == null) {
+      return;
+    }
+    summary.setShard(shard).addAllContainedChildIds(listContainedChildIds(shardId));
+    shard.getSplitsList().stream()
+        .map(ShardSplit::getChildId)
+        .filter(childId -> findLog(childId).isPresent())
+        .forEach(summary::addHostedChildIds);
+    if (shard.hasParentShardId()
+        && listContainedChildIds(shard.getParentShardId()).contains(shardId)) {
+      summary.setParentPosition(
+          findLog(shard.getParentShardId()).orElseThrow().getNode().getLastPosition());
+    }
+  }
+
+  private List<Integer> listContainedChildIds(int shardId) {
+    ShardInfo shard = context.shardMap().findShard(shardId);
+    return findLog(shardId).filter(_ -> shard != null).stream()
+        .flatMap(replica ->
+            ShardIntervals.listSplitsAfter(
+                Objects.requireNonNull(shard), replica.getShardInfo().getIntervalEpoch())
+                .stream())
+        .map(ShardSplit::getChildId)
+        .toList();
+  }
+
+  private Optional<ShardReplica<?>> findLog(int shardId) {
+    return Optional.<ShardReplica<?>>ofNullable(replicas.findReplica(shardId))
+        .filter(
+            replica -> replica.findStopReason() == null && replica.getNode().getLastIndex() > 1);
   }
 }

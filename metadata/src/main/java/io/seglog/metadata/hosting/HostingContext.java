@@ -18,4 +18,5 @@ record HostingContext(
     PeerTransport transport,
     Membership membership,
     ShardMap shardMap,
-    HostingMetrics metrics, ChildFounder childFounder) {}
+    HostingMetrics metrics,
+    ChildFounder childFounder) {}

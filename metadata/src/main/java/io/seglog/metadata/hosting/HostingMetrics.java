@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.LongAdder;
 final class HostingMetrics {
   final LongAdder replicaFailureCount;
   final LongAdder replicaRemovalCount;
-final LongAdder splitCount;
-final LongAdder foundedChildCount;
+  final LongAdder splitCount;
+  final LongAdder foundedChildCount;
 
   private final Map<RaftEvent, LongAdder> countersByEvent = new EnumMap<>(RaftEvent.class);
 
@@ -23,9 +23,12 @@ final LongAdder foundedChildCount;
             "shard_replica_failures", "Shard replicas stopped by an exception.");
     replicaRemovalCount =
         metrics.registerCounter("shard_replica_removals", "Shard replicas deleted after removal.");
-    splitCount = metrics.registerCounter("shard_splits", "Splits proposed by the shard leaders on this broker.");
-foundedChildCount = metrics.registerCounter("shard_founded_children", "Shard replicas started from a split.");
-for (RaftEvent event : RaftEvent.values()) {
+    splitCount =
+        metrics.registerCounter(
+            "shard_splits", "Splits proposed by the shard leaders on this broker.");
+    foundedChildCount =
+        metrics.registerCounter("shard_founded_children", "Shard replicas started from a split.");
+    for (RaftEvent event : RaftEvent.values()) {
       String name = "raft_" + event.name().toLowerCase(Locale.ROOT);
       countersByEvent.put(event, metrics.registerCounter(name, event.getDescription()));
     }

@@ -52,7 +52,13 @@ public final class HostingSettings {
               + " for a random time with this mean.");
 
   public static final List<Setting<?>> ALL =
-      List.of( AUTOMATIC_SPLITS, SPLIT_INTERVAL,ELECTION_TIMEOUT, REPLACEMENT_DELAY, REBALANCE_INTERVAL, MIN_COMPACTION_BYTES);
+      List.of(
+          AUTOMATIC_SPLITS,
+          SPLIT_INTERVAL,
+          ELECTION_TIMEOUT,
+          REPLACEMENT_DELAY,
+          REBALANCE_INTERVAL,
+          MIN_COMPACTION_BYTES);
 
   private HostingSettings() {}
 }

@@ -91,7 +91,8 @@ final class ReplicaTable implements RaftStore.Owner {
             new PeerTransport(rpcNode, membership, this::onBrokerStopped),
             membership,
             shardMap,
-            new HostingMetrics(environment.metrics()), new ChildFounder(this));
+            new HostingMetrics(environment.metrics()),
+            new ChildFounder(this));
   }
 
   HostingContext getContext() {
@@ -141,11 +142,13 @@ final class ReplicaTable implements RaftStore.Owner {
   /** Replaces the local replica by a founding voter. The snapshot's rename is the atomic step. */
   void foundGeneration(int shardId, RaftSnapshot snapshot, Runnable onDurable) {
     // The request names this process, so no earlier one has acted in this generation.
-    replaceReplica(shardId, "a recovery replaced it", StoredState.createFounding(snapshot), onDurable)
+    replaceReplica(
+            shardId, "a recovery replaced it", StoredState.createFounding(snapshot), onDurable)
         .updateNode(RaftNode::skipRecovery);
   }
 
-  ShardReplica<?> replaceReplica(int shardId, String reason, StoredState founding, Runnable onDurable) {
+  ShardReplica<?> replaceReplica(
+      int shardId, String reason, StoredState founding, Runnable onDurable) {
     removeReplica(shardId, reason);
     tombstonesByShard.remove(shardId);
     context.store().writeSnapshot(shardId, founding.snapshot());
@@ -326,7 +329,9 @@ final class ReplicaTable implements RaftStore.Owner {
       return;
     }
     ShardReplica<?> replica = replicasByShard.get(message.getShardId());
-    if (replica == null && !context.childFounder().isFounding(message.getShardId()) && startsReplica(message)) {
+    if (replica == null
+        && !context.childFounder().isFounding(message.getShardId())
+        && startsReplica(message)) {
       StoredState tombstone = tombstonesByShard.remove(message.getShardId());
       replica =
           startReplica(message.getShardId(), tombstone != null ? tombstone : StoredState.EMPTY);

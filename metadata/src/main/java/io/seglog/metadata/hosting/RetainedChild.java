@@ -1,17 +1,17 @@
 package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
-import io.seglog.protocol.message.raft.Configuration;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import io.seglog.raft.RaftSnapshot;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.SnapshotHeader;
-import java.util.stream.Stream;
+import io.seglog.raft.RaftSnapshot;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first snapshot of a child. The parent's snapshots include it until every voter of the child
@@ -22,7 +22,9 @@ final class RetainedChild {
   private @Nullable Supplier<List<ByteString>> encoder;
   private volatile List<ByteString> chunks;
 
-  /** The child continues from the {@code position} of the entry with {@code parentConfiguration}. */
+  /**
+   * The child continues from the {@code position} of the entry with {@code parentConfiguration}.
+   */
   RetainedChild(
       LogPosition position,
       Configuration parentConfiguration,

@@ -1,8 +1,7 @@
 package io.seglog.metadata.hosting;
 
-import io.seglog.protocol.message.ShardInfo;
-
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.ShardInfo;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -51,7 +51,7 @@ public final class ShardHost {
   private final HostingContext context;
   private final ShardSupervisor supervisor;
   private final GenerationInstaller installer;
-private final ShardSplitter splitter;
+  private final ShardSplitter splitter;
   private final InitializationUpgrade upgrade;
   private final Deque<Handover> handovers = new ArrayDeque<>();
   private long tick;
@@ -74,7 +74,7 @@ private final ShardSplitter splitter;
             Math.ceilDiv(settings.getValue(HostingSettings.REPLACEMENT_DELAY), tickNanos),
             Math.ceilDiv(settings.getValue(HostingSettings.REBALANCE_INTERVAL), tickNanos));
     splitter = new ShardSplitter(context, settings, tickNanos);
-upgrade = new InitializationUpgrade(initialization, context.shardMap(), environment.random());
+    upgrade = new InitializationUpgrade(initialization, context.shardMap(), environment.random());
     environment.eventLoop().scheduleRepeating(tickNanos, this::onTick);
     Metrics metrics = environment.metrics();
     metrics.registerGauge(
@@ -234,20 +234,17 @@ upgrade = new InitializationUpgrade(initialization, context.shardMap(), environm
             || !isStorageHealthy()
             || local.state() != BrokerState.ACTIVE;
     replicas.onTick(tick, lowPriority);
-    logBytes =
-        replicas.getReplicas().stream()
-            .mapToLong(ShardReplica::getLogSizeBytes)
-            .sum();
+    logBytes = replicas.getReplicas().stream().mapToLong(ShardReplica::getLogSizeBytes).sum();
     if (tick % SUPERVISION_TICKS == 0) {
       List<LedShard> ledShards = listLedShards();
       ledShardCount = ledShards.size();
       if (lowPriority) {
         supervisor.transferAllLeadership(ledShards);
       }
-      
-supervisor.superviseShards(ledShards, tick);
+
+      supervisor.superviseShards(ledShards, tick);
       upgrade.runStep(ledShards);
-splitter.superviseSplits(replicas.getReplicas(), tick);
+      splitter.superviseSplits(replicas.getReplicas(), tick);
     }
     completeHandovers();
   }

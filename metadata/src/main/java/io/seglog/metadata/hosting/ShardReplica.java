@@ -1,8 +1,7 @@
 package io.seglog.metadata.hosting;
 
-import io.seglog.membership.ShardIntervals;
-
 import com.google.protobuf.ByteString;
+import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.protocol.Failures;
@@ -62,7 +61,7 @@ final class ShardReplica<R> implements ShardGroup<R> {
   private @Nullable LeaderRequests<R> leaderRequests;
 
   private @Nullable RetainedChild retainedChild;
-private @Nullable String stopReason;
+  private @Nullable String stopReason;
   private long publishedRevision;
 
   private ShardReplica(
@@ -207,8 +206,9 @@ private @Nullable String stopReason;
     endLeadership();
     if (application != null) {
       runGuarded(application::close);
-      application = null; }
-retainedChild = null;
+      application = null;
+    }
+    retainedChild = null;
   }
 
   /** Returns the leader of the term for which the application was told that it leads. */
@@ -247,7 +247,8 @@ retainedChild = null;
       Configuration configuration = node.getConfiguration();
       ShardInfo newest = ClusterPlans.decodeInterval(configuration);
       // The last split may be uncommitted.
-      ShardInfo.Builder info = (newest.getRetainsChild() ? ShardIntervals.revertSplit(newest) : newest).toBuilder();
+      ShardInfo.Builder info =
+          (newest.getRetainsChild() ? ShardIntervals.revertSplit(newest) : newest).toBuilder();
       configuration.getVotersList().forEach(voter -> info.addVoterIds(voter.getBrokerId()));
       context.shardMap().mergeShard(info.build());
     }
@@ -283,12 +284,15 @@ retainedChild = null;
   private void restoreApplication(RaftSnapshot snapshot) {
     endLeadership();
     view.applyConfiguration(snapshot.lastPosition(), snapshot.configuration());
-    RetainedChild child = getShardInfo().getRetainsChild() ? new RetainedChild(snapshot.chunks()) : null;
+    RetainedChild child =
+        getShardInfo().getRetainsChild() ? new RetainedChild(snapshot.chunks()) : null;
     retainedChild = null;
-    getApplication().restoreSnapshot(child == null ? snapshot.chunks() : child.removeFrom(snapshot.chunks()));
+    getApplication()
+        .restoreSnapshot(child == null ? snapshot.chunks() : child.removeFrom(snapshot.chunks()));
     if (child != null) {
-      retainChild(child, snapshot.lastPosition());
+      retainChild(child);
     }
+    publishSplits();
   }
 
   /** Moves the upper half of the state to a child at the first configuration that names it. */
@@ -299,18 +303,26 @@ retainedChild = null;
     } else if (retainedChild == null) {
       ShardInfo child = ShardIntervals.describeChild(shard, shard.getSplitsList().getLast());
       retainChild(
-          new RetainedChild(position, configuration, child, getApplication().splitState(child)),
-          position);
+          new RetainedChild(position, configuration, child, getApplication().splitState(child)));
+      publishSplits();
     }
   }
 
-  private void retainChild(RetainedChild child, LogPosition appliedPosition) {
-    retainedChild = child;
-    // A replica without a leader publishes nothing else, and the child may elect one.
-    if (node.findLeaderId() == null || node.getTerm() != appliedPosition.getTerm()) {
+  /** A replica without a leader publishes nothing else, although its children may run. */
+  private void publishSplits() {
+    ShardInfo known = context.shardMap().findShard(shardId);
+    if (getShardInfo().getRevision() == 0
+        && getShardInfo().getIntervalEpoch() > (known == null ? 0 : known.getIntervalEpoch())) {
       context.shardMap().mergeShard(view.describeAppliedState());
     }
-    context.childFounder().foundChild(child, node.hasRecoveredBefore(child.getPosition().getIndex()));
+  }
+
+  private void retainChild(RetainedChild child) {
+    retainedChild = child;
+
+    context
+        .childFounder()
+        .foundChild(child, node.hasRecoveredBefore(child.getPosition().getIndex()));
   }
 
   private ShardApplication<R> getApplication() {
@@ -414,13 +426,14 @@ retainedChild = null;
     @Override
     public void encodeSnapshot(Consumer<List<ByteString>> callback) {
       Supplier<List<ByteString>> encoder = getApplication().captureSnapshot();
-RetainedChild child = retainedChild;
+      RetainedChild child = retainedChild;
       EventLoop eventLoop = context.environment().eventLoop();
       context
           .snapshotWorker()
           .execute(() -> {
             try {
-              List<ByteString> chunks = child == null ? encoder.get() : child.prependTo(encoder.get());
+              List<ByteString> chunks =
+                  child == null ? encoder.get() : child.prependTo(encoder.get());
               eventLoop.execute(() -> updateNode(_ -> callback.accept(chunks)));
             } catch (RuntimeException | AssertionError e) {
               // On the worker, the exception would stop the broker instead of this replica only.

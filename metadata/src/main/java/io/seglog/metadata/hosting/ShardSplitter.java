@@ -1,26 +1,25 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.membership.Member;
+import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
-import java.util.Collection;
-import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.raft.Leader;
+import io.seglog.raft.RaftNode;
+import io.seglog.runtime.config.Settings;
+import java.util.Collection;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.seglog.membership.Member;
-import io.seglog.raft.RaftNode;
-import io.seglog.protocol.Result;
-import io.seglog.runtime.config.Settings;
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.membership.ShardIntervals;
-import io.seglog.membership.ShardMap;
 
 /**
- * Proposes the entries of splits. Each changes only the {@link ShardInfo} in the configuration, so a
- * new leader resumes a split: the parent halves its interval, the child reports that all its voters
- * have its first state, and the parent releases that state.
+ * Proposes the entries of splits. Each changes only the {@link ShardInfo} in the configuration, so
+ * a new leader resumes a split: the parent halves its interval, the child reports that all its
+ * voters have its first state, and the parent releases that state.
  */
 final class ShardSplitter {
   private static final Logger LOG = LoggerFactory.getLogger(ShardSplitter.class);
@@ -42,7 +41,7 @@ final class ShardSplitter {
     Configuration configuration = node.getConfiguration();
     ShardInfo shard = ClusterPlans.decodeInterval(configuration);
     Leader leader = node.findReadyLeader();
-    int initialCount = countInitialShards(context.shardMap());
+    int initialCount = context.shardMap().countInitialShards();
     if (shard.getIntervalEpoch() >= ShardIntervals.MAX_INTERVAL_EPOCH) {
       return Result.ofFailure(
           ErrorCode.INVALID_REQUEST,
@@ -111,16 +110,13 @@ final class ShardSplitter {
   /** Returns whether a new cluster of this size would have shards with shorter intervals. */
   private boolean hasTooManyBrokers(ShardInfo shard) {
     List<Member> members = context.membership().listMembers();
-    int initialCount = countInitialShards(context.shardMap());
-    int shardCount = Math.max(ClusterPlans.MIN_DEFAULT_SHARD_COUNT, initialCount << shard.getIntervalEpoch());
+    int initialCount = context.shardMap().countInitialShards();
+    int shardCount =
+        Math.max(ClusterPlans.MIN_DEFAULT_SHARD_COUNT, initialCount << shard.getIntervalEpoch());
     return ClusterPlans.computeDefaultShardCount(members.size()) > shardCount
         && ClusterPlans.computeDefaultShardCount(
                 (int) members.stream().filter(Member::acceptsSegments).count())
             > shardCount;
-  }
-
-  private static int countInitialShards(ShardMap shardMap) {
-    return (int) shardMap.listShards().stream().filter(shard -> !shard.hasParentShardId()).count();
   }
 
   private static void proposeInterval(Leader leader, Configuration configuration, ShardInfo shard) {

@@ -1,13 +1,11 @@
 package io.seglog.metadata.leader;
 
-import io.seglog.membership.ShardIntervals;
-
-import io.seglog.metadata.operation.Operations;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.operation.PendingResponse;
 import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardListener;
@@ -128,7 +126,8 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     ShardRequest request = call.getRequest();
     if (request.getAllowsStaleListing()
         && request.getOperationsCount() == 1
-        && request.getOperations(0).hasListTopics() && Operations.isOwnedBy(request.getOperations(0), group.getShardInfo())) {
+        && request.getOperations(0).hasListTopics()
+        && Operations.isOwnedBy(request.getOperations(0), group.getShardInfo())) {
       response.encodeOutcome(0, state.executeRead(request.getOperations(0)), page -> page);
     } else if (currentLeader == null) {
       response.sendRefusal(ShardLeader.NOT_LEADER);

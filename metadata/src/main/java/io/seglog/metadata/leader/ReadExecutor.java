@@ -1,7 +1,5 @@
 package io.seglog.metadata.leader;
 
-import io.seglog.protocol.message.ShardInfo;
-
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.ShardGroup;
@@ -15,6 +13,7 @@ import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
+import io.seglog.protocol.message.ShardInfo;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -151,7 +150,10 @@ final class ReadExecutor {
           state.getTopics(),
           context.replicaClassifier(),
           clock.getLatestMillis(),
-          health -> { if (!refuseIfMoved(read)) { read.complete( closed
+          health -> {
+            if (!refuseIfMoved(read)) {
+              read.complete(
+                  closed
                       ? Result.ofFailure(ShardLeader.NOT_LEADER)
                       : Result.ofValue(
                           OperationResult.newBuilder()
@@ -159,7 +161,11 @@ final class ReadExecutor {
                                   health.toBuilder()
                                       .setFull(budget.isFull())
                                       .setGeneration(state.getGeneration()))
-                              .build().toByteString())); }}); } else {
+                              .build()
+                              .toByteString()));
+            }
+          });
+    } else {
       read.complete(
           state
               .executeRead(read.operation())

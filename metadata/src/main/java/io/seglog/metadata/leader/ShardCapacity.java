@@ -1,7 +1,5 @@
 package io.seglog.metadata.leader;
 
-import java.util.Collection;
-
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.state.RequestHistory;
 import io.seglog.metadata.state.TopicTable;
@@ -9,6 +7,7 @@ import io.seglog.protocol.message.RegisterLimits;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.memory.MemoryTree;
+import java.util.Collection;
 import java.util.function.IntSupplier;
 
 /**
@@ -40,7 +39,11 @@ final class ShardCapacity {
   private final IntSupplier intervalEpoch;
 
   /** {@code hostedShards} is a live view. */
-  ShardCapacity(Settings settings, MemoryTree memory, Collection<HostedShard> hostedShards, IntSupplier intervalEpoch) {
+  ShardCapacity(
+      Settings settings,
+      MemoryTree memory,
+      Collection<HostedShard> hostedShards,
+      IntSupplier intervalEpoch) {
     this.settings = settings;
     this.intervalEpoch = intervalEpoch;
     splitRangeCount = settings.getValue(MetadataSettings.SPLIT_RANGES);
@@ -113,7 +116,8 @@ final class ShardCapacity {
 
   /** The last eighth is a reserve for existing keys. */
   RegisterLimits computeRegisterLimits(boolean isVoterAtLimit) {
-    long maxBytes = Math.min(computeRegisterShareBytes() / REGISTER_SHARE_DIVISOR, maxRegisterBytes);
+    long maxBytes =
+        Math.min(computeRegisterShareBytes() / REGISTER_SHARE_DIVISOR, maxRegisterBytes);
     return RegisterLimits.newBuilder()
         .setNewKeyBytes(isVoterAtLimit ? 0 : maxBytes / 8 * 7)
         .setExistingKeyBytes(maxBytes)

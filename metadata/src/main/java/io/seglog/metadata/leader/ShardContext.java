@@ -1,7 +1,5 @@
 package io.seglog.metadata.leader;
 
-import io.seglog.metadata.hosting.ShardGroup;
-
 import com.google.protobuf.MessageLite;
 import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Membership;
@@ -9,6 +7,7 @@ import io.seglog.membership.Placement;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.health.ReplicaClassifier;
+import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -63,7 +62,9 @@ record ShardContext(
         Runnable::run);
   }
 
-  /** Returns a context with the limits of {@code group}, whose guard runs all tasks and callbacks. */
+  /**
+   * Returns a context with the limits of {@code group}, whose guard runs all tasks and callbacks.
+   */
   ShardContext forGroup(ShardGroup<?> group) {
     return new ShardContext(
         rpc,
@@ -72,7 +73,11 @@ record ShardContext(
         placement,
         replicaClassifier,
         encodedTopics,
-        maxQueueBytes, capacity.forShard(() -> group.getShardInfo().getIntervalEpoch()), registers, transactions, group::runGuarded);
+        maxQueueBytes,
+        capacity.forShard(() -> group.getShardInfo().getIntervalEpoch()),
+        registers,
+        transactions,
+        group::runGuarded);
   }
 
   EventLoop getEventLoop() {

@@ -1,12 +1,12 @@
 package io.seglog.metadata.leader;
 
-import io.seglog.runtime.Clock;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.state.ShardState;
-import java.util.concurrent.TimeUnit;
 import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.Clock;
+import java.util.concurrent.TimeUnit;
 
 /** Decides whether a shard has outgrown its bounds, and a split would divide its state. */
 final class SplitBounds {
@@ -31,8 +31,8 @@ final class SplitBounds {
   boolean isExceeded(ShardInfo shard) {
     TopicTable topics = state.getTopics();
     if (!capacity.exceedsSplitBound(
-            topics.getRangeCount(),
-            ShardCapacity.estimateStateBytes(topics) + state.getOffsetBytes())) {
+        topics.getRangeCount(),
+        ShardCapacity.estimateStateBytes(topics) + state.getOffsetBytes())) {
       return false;
     }
     if (scannedEpoch != shard.getIntervalEpoch() || clock.getNanoTime() - nextScanNanos >= 0) {

@@ -32,7 +32,8 @@ public enum OperationClass {
       case REGISTER -> Registers.classifyOperation(operation.getRegister());
       case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE, RESUME_CLEANUP -> TOPIC_CHANGE;
       case LOOKUP_TOPIC,
-          CHECK_CHANGE, SPLIT_SHARD_ID,
+          CHECK_CHANGE,
+          SPLIT_SHARD_ID,
           LIST_SEGMENTS,
           FETCH_OFFSETS,
           CHECK_GROUP_EPOCH,

@@ -1,11 +1,7 @@
 package io.seglog.metadata.operation;
 
-import java.util.Comparator;
-import io.seglog.protocol.message.GroupTopicSummary;
-
-import io.seglog.membership.ShardIntervals;
-
 import com.google.protobuf.MessageLite;
+import io.seglog.membership.ShardIntervals;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
@@ -16,6 +12,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupStateKey;
 import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
@@ -24,6 +21,7 @@ import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
+import java.util.Comparator;
 import java.util.OptionalInt;
 
 /** Locates, sizes and builds {@link Operation} values. */
@@ -70,7 +68,7 @@ public final class Operations {
       case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
       case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
       case SPLIT_SHARD_ID -> OptionalInt.of(operation.getSplitShardId());
-case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
+      case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
       case RESUME_CLEANUP -> OptionalInt.of(operation.getResumeCleanup().getShardId());
       default -> OptionalInt.empty();
     };
@@ -106,7 +104,8 @@ case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
           LIST_REPLICAS,
           GET_SHARD_HEALTH,
           RESUME_CLEANUP,
-          SPLIT_SHARD_ID, REGISTER,
+          SPLIT_SHARD_ID,
+          REGISTER,
           KIND_NOT_SET ->
           0;
     };
@@ -116,7 +115,8 @@ case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
     OptionalInt listedShardId = findListedShardId(operation);
     if (listedShardId.isPresent()) {
       return listedShardId.getAsInt() == shard.getShardId()
-          && (!operation.hasIntervalEpoch() || operation.getIntervalEpoch() == shard.getIntervalEpoch());
+          && (!operation.hasIntervalEpoch()
+              || operation.getIntervalEpoch() == shard.getIntervalEpoch());
     }
     return ShardIntervals.ownsHash(shard, getNameHash(operation));
   }

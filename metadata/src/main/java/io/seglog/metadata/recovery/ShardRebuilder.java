@@ -1,11 +1,13 @@
 package io.seglog.metadata.recovery;
 
 import com.google.protobuf.ByteString;
+import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.recovery.ShardInventory.Copy;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
 import io.seglog.metadata.state.RecoveredState.Chain;
+import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.RangeId;
@@ -69,14 +71,18 @@ public final class ShardRebuilder {
     this.inventory = inventory;
     this.inputs = inputs;
     state = source.stateLoader().get();
-    RecoveredState.retainInterval(state, inputs.shard());
+    // The source may predate a split.
+    state.retainInterval(
+        inputs.shard().getFirstHash(), inputs.shard().getLastHash(), ShardListener.NONE);
     lists = new ReplicaLists(inventory, listMissingStorages());
     lists.missingStorages().forEach(storage -> unexaminedIds.add(storage.getStorageId()));
     unexaminedIds.addAll(state.getGeneration().getUnexaminedStorageIdsList());
     generation.setNumber(inputs.shard().getGeneration()).setFirstEpoch(computeFirstEpoch());
     recovered = new RecoveredState(state, generation.build());
-    inventory
-        .getRangeIds()
+    // So may the shard map of a broker that listed its replicas.
+    inventory.getRangeIds().stream()
+        .filter(
+            rangeId -> ShardIntervals.ownsHash(inputs.shard(), rangeId.getTopicId().getNameHash()))
         .forEach(rangeId -> foundRangeCounts.put(rangeId.getTopicId(), rangeId.index() + 1));
     foundRangeCounts.keySet().forEach(this::addTopicIfUnknown);
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingOperation {
   final Operation operation;
   final int sizeBytes;
-final long deadlineNanos;
+  final long deadlineNanos;
 
   /** If so, its origin retries a failed outcome, which then delays no other operation. */
   final boolean isRelayed;
@@ -32,8 +32,11 @@ final long deadlineNanos;
   private boolean hadUnknownOutcome;
 
   PendingOperation(
-      Operation operation, boolean isRelayed, long deadlineNanos, Consumer<Result<OperationResult>> callback) {
-this.deadlineNanos = deadlineNanos;
+      Operation operation,
+      boolean isRelayed,
+      long deadlineNanos,
+      Consumer<Result<OperationResult>> callback) {
+    this.deadlineNanos = deadlineNanos;
     this.operation = operation;
     this.isRelayed = isRelayed;
     this.callback = callback;

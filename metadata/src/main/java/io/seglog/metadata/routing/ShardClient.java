@@ -1,9 +1,8 @@
 package io.seglog.metadata.routing;
 
-import io.seglog.membership.ShardMap;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Failures;
@@ -106,17 +105,20 @@ final class ShardClient {
   private Cancellable tickTimer = Cancellable.NONE;
   private int pendingCount;
   private int requestCount;
-private int intervalEpoch;
+  private int intervalEpoch;
 
   ShardClient(
       RpcNode rpc,
       Membership membership,
       ProbeLimiter probeLimiter,
       RelaySelector relaySelector,
-      ShardMap shardMap, Router router, ShardInfo shard, long maxQueueBytes) {
-this.shardMap = shardMap;
-this.router = router;
-intervalEpoch = shard.getIntervalEpoch();
+      ShardMap shardMap,
+      Router router,
+      ShardInfo shard,
+      long maxQueueBytes) {
+    this.shardMap = shardMap;
+    this.router = router;
+    intervalEpoch = shard.getIntervalEpoch();
     this.maxQueueBytes = maxQueueBytes;
     environment = rpc.getEnvironment();
     shardId = shard.getShardId();
@@ -161,7 +163,9 @@ intervalEpoch = shard.getIntervalEpoch();
       environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
-    var pending = new PendingOperation(operation, isRelayed, environment.clock().getNanoTime() + timeoutNanos, callback);
+    var pending =
+        new PendingOperation(
+            operation, isRelayed, environment.clock().getNanoTime() + timeoutNanos, callback);
     pending.timeoutTimer =
         environment
             .eventLoop()
@@ -193,7 +197,8 @@ intervalEpoch = shard.getIntervalEpoch();
   private boolean rerouteIfMoved(ClassQueue queue, PendingOperation pending) {
     ShardInfo owner = ShardRouter.findShard(shardMap, pending.operation);
     if (owner == null
-        || (owner.getShardId() == shardId && !SplitListings.predatesSplit(pending.operation, owner))) {
+        || (owner.getShardId() == shardId
+            && !SplitListings.predatesSplit(pending.operation, owner))) {
       return false;
     }
     removeOperation(queue, pending);
@@ -297,7 +302,9 @@ intervalEpoch = shard.getIntervalEpoch();
     for (PendingOperation pending : request.operations.reversed()) {
       if (!pending.isDone) {
         pending.recordFailure(failure);
-        if (!rerouteIfMoved(queue, pending)) { queue.unsent.addFirst(pending); }
+        if (!rerouteIfMoved(queue, pending)) {
+          queue.unsent.addFirst(pending);
+        }
       }
     }
   }
@@ -340,7 +347,8 @@ intervalEpoch = shard.getIntervalEpoch();
     queue.unsent.remove(pending);
     queue.sizeBytes -= pending.sizeBytes;
     if (--pendingCount == 0) {
-      tickTimer.cancel(); }
+      tickTimer.cancel();
+    }
   }
 
   private static Result<OperationResult> decodeOutcome(ShardResponse response, int index) {

@@ -1,9 +1,5 @@
 package io.seglog.metadata.routing;
 
-import java.util.Objects;
-
-import org.jspecify.annotations.Nullable;
-
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
@@ -27,9 +23,11 @@ import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The control loop's {@link MetadataService}. Shards share no queue or limit here, so a dead shard
@@ -175,18 +173,29 @@ public final class ShardRouter implements MetadataService {
     }
     if (SplitListings.predatesSplit(operation, shard)) {
       SplitListings.executeListing(
-          operation, shard, (part, done) -> routeOperation(part, isRelayed, timeoutNanos, done), eventLoop.bindCallback(callback));
+          operation,
+          shard,
+          (part, done) -> routeOperation(part, isRelayed, timeoutNanos, done),
+          eventLoop.bindCallback(callback));
       return;
     }
     clientsByShard
         .computeIfAbsent(
             shard.getShardId(),
             _ ->
-                new ShardClient(rpc, membership, probeLimiter, relaySelector, shardMap, this::routeOperation, shard, maxQueueBytes))
+                new ShardClient(
+                    rpc,
+                    membership,
+                    probeLimiter,
+                    relaySelector,
+                    shardMap,
+                    this::routeOperation,
+                    shard,
+                    maxQueueBytes))
         .submitOperation(operation, isRelayed, timeoutNanos, callback);
   }
 
-static @Nullable ShardInfo findShard(ShardMap shardMap, Operation operation) {
+  static @Nullable ShardInfo findShard(ShardMap shardMap, Operation operation) {
     OptionalInt listedShardId = Operations.findListedShardId(operation);
     return listedShardId.isPresent()
         ? shardMap.findShard(listedShardId.getAsInt())
@@ -200,7 +209,8 @@ static @Nullable ShardInfo findShard(ShardMap shardMap, Operation operation) {
     return shardCount > 0 && listedShardId.isPresent() && operation.getIntervalEpoch() == 0
         ? Failures.create(
             ErrorCode.INVALID_REQUEST,
-            "shard_id=%d is not one of the cluster's %d shards".formatted(listedShardId.getAsInt(), shardCount))
+            "shard_id=%d is not one of the cluster's %d shards"
+                .formatted(listedShardId.getAsInt(), shardCount))
         : Operations.SHARD_MAP_INCOMPLETE;
   }
 

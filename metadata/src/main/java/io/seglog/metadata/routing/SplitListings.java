@@ -1,24 +1,24 @@
 package io.seglog.metadata.routing;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.Comparator;
-import java.util.function.Consumer;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.metadata.operation.Operations;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.runtime.loop.FanOut;
 import io.seglog.protocol.message.GroupTopicPage;
 import io.seglog.protocol.message.GroupTopicSummary;
-import java.util.List;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.metadata.operation.Operations;
-import java.util.Optional;
-import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.membership.ShardIntervals;
 import io.seglog.protocol.message.ShardSplit;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
+import io.seglog.runtime.loop.FanOut;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** Answers a page for an interval that has been split, by merging the pages of its parts. */
 final class SplitListings {
@@ -59,11 +59,10 @@ final class SplitListings {
         router,
         results ->
             callback.accept(
-                results.map(
-                    pages ->
-                        operation.hasListTopics()
-                            ? mergeTopics(pages, operation.getListTopics().getLimit())
-                            : mergeGroupTopics(pages, operation.getListGroupTopics().getLimit()))));
+                results.map(pages ->
+                    operation.hasListTopics()
+                        ? mergeTopics(pages, operation.getListTopics().getLimit())
+                        : mergeGroupTopics(pages, operation.getListGroupTopics().getLimit()))));
   }
 
   private static Operation createPart(Operation operation, int shardId, int intervalEpoch) {
@@ -80,7 +79,9 @@ final class SplitListings {
     List<TopicPage> pages = results.stream().map(OperationResult::getTopicPage).toList();
     Page<TopicSummary> merged =
         mergePages(
-            pages.stream().map(page -> new Page<>(page.getTopicsList(), page.getHasMore())).toList(),
+            pages.stream()
+                .map(page -> new Page<>(page.getTopicsList(), page.getHasMore()))
+                .toList(),
             Comparator.comparing(TopicSummary::getName),
             limit);
     return OperationResult.newBuilder()

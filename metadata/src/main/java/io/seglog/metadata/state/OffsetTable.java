@@ -1,8 +1,6 @@
 package io.seglog.metadata.state;
 
-import java.util.function.IntPredicate;
 import io.seglog.metadata.operation.Operations;
-
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -35,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The committed offsets and start positions of all groups in a shard's topics. */
@@ -141,10 +140,7 @@ final class OffsetTable {
         .filter(entry -> !filter.test(Operations.getNameHash(entry.getAdvance().getKey())))
         .toList()
         .forEach(this::removeEntry);
-    markers.listRecords().stream()
-        .filter(marker -> !filter.test(Operations.getNameHash(marker.getKey())))
-        .toList()
-        .forEach(marker -> markers.removeMarker(marker.getKey().getGroup(), marker.getTopicName()));
+    markers.removeTopics(topicId -> !filter.test(topicId.getNameHash()));
   }
 
   Collection<GroupEntry> listEntries() {
@@ -295,10 +291,6 @@ final class OffsetTable {
         removeEntry(entry);
       }
     }
-  }
-
-  void removeEntries(TopicId topicId) {
-    List.copyOf(getEntriesByGroup(topicId).values()).forEach(this::removeEntry);
   }
 
   void removeTopic(Topic topic, CommandContext context) {

@@ -7,14 +7,12 @@ import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardGeneration;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.shard.ChainRecord;
 import io.seglog.protocol.message.shard.RangeRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Turns a temporary copy of a shard's last known state into the first state of a generation. */
@@ -41,21 +39,6 @@ public final class RecoveredState {
     this.generation = generation;
     counterIncrement =
         COUNTER_MARGIN * (generation.getNumber() - state.getGeneration().getNumber());
-  }
-
-  /** Removes what a state from before a split has of the other shard. */
-  public static void retainInterval(ShardState state, ShardInfo shard) {
-    Predicate<TopicId> isForeign =
-        topicId ->
-            topicId.getNameHash() < shard.getFirstHash()
-                || topicId.getNameHash() > shard.getLastHash();
-    state.getOffsets().getMarkers().removeTopics(isForeign);
-    for (Topic topic : List.copyOf(state.getTopics().listTopics())) {
-      if (isForeign.test(topic.getId())) {
-        state.getTopics().removeTopic(topic);
-        state.getOffsets().removeEntries(topic.getId());
-      }
-    }
   }
 
   public static Chain describeChain(Range range) {

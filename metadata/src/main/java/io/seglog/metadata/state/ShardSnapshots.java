@@ -1,22 +1,19 @@
 package io.seglog.metadata.state;
 
-import io.seglog.protocol.message.shard.HashInterval;
-import java.util.function.IntPredicate;
-import io.seglog.metadata.operation.Operations;
-import io.seglog.protocol.message.shard.ResetMarkerRecord;
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.membership.ShardIntervals;
-import java.util.stream.Stream;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ChunkedOutputStream;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.RegisterEntry;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.GroupStateRecord;
+import io.seglog.protocol.message.shard.HashInterval;
+import io.seglog.protocol.message.shard.ResetMarkerRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
 import java.io.IOException;
@@ -25,7 +22,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Encodes a {@link ShardState} as a stream of length-delimited records, cut into chunks without
@@ -67,8 +66,8 @@ public final class ShardSnapshots {
   }
 
   /**
-   * As {@link #captureState}, for the topics and groups of {@code child}. It gets a copy of whatever
-   * has no hash, such as the request histories, and no registers.
+   * As {@link #captureState}, for the topics and groups of {@code child}. It gets a copy of
+   * whatever has no hash, such as the request histories, and no registers.
    */
   public static Supplier<List<ByteString>> captureChild(ShardState state, ShardInfo child) {
     IntPredicate isMoved = nameHash -> ShardIntervals.ownsHash(child, nameHash);
@@ -106,20 +105,20 @@ public final class ShardSnapshots {
                     .setLastHash(child.getLastHash()))
             .build();
     var records = new ArrayDeque<Supplier<? extends MessageLite>>();
-    records.add(
-        () ->
-            parentHeader
-                .get()
-                .clearTopicCount()
-                .clearGroupCount()
-                .clearGroupStateCount()
-                .clearResetMarkers()
-                .clearInterval()
-                .clearRegisters()
-                .mergeFrom(childFields)
-                .build());
+    records.add(() ->
+        parentHeader
+            .get()
+            .clearTopicCount()
+            .clearGroupCount()
+            .clearGroupStateCount()
+            .clearResetMarkers()
+            .clearInterval()
+            .clearRegisters()
+            .mergeFrom(childFields)
+            .build());
     topics.forEach(topic -> records.add(topic::toRecord));
-    Stream.concat(groups.stream(), groupStates.stream()).forEach(record -> records.add(() -> record));
+    Stream.concat(groups.stream(), groupStates.stream())
+        .forEach(record -> records.add(() -> record));
     return () -> encodeRecords(records);
   }
 

@@ -1,17 +1,9 @@
 package io.seglog.metadata.state;
 
-import io.seglog.protocol.RangeId;
-
-import java.util.OptionalInt;
-import io.seglog.protocol.message.TopicKey;
-
 import io.seglog.metadata.operation.Operations;
-
-import io.seglog.protocol.message.shard.HashInterval;
-import org.jspecify.annotations.Nullable;
-
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
@@ -36,16 +28,20 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentKey;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.ShardGeneration;
+import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TrimRange;
 import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.CommandBatch;
+import io.seglog.protocol.message.shard.HashInterval;
 import io.seglog.protocol.message.shard.ShardRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
@@ -74,8 +70,8 @@ public final class ShardState {
   private RegisterTable registers;
   private ShardGeneration generation;
 
-/** Null for a shard that has its initial interval, which the leader checks before it proposes. */
-private @Nullable HashInterval interval;
+  /** Null for a shard that has its initial interval, which the leader checks before it proposes. */
+  private @Nullable HashInterval interval;
 
   public ShardState(int shardId) {
     this(shardId, ShardRecord.getDefaultInstance());
@@ -84,7 +80,7 @@ private @Nullable HashInterval interval;
   ShardState(int shardId, ShardRecord record) {
     topics = new TopicTable(shardId, record);
     generation = record.getGeneration();
-interval = record.hasInterval() ? record.getInterval() : null;
+    interval = record.hasInterval() ? record.getInterval() : null;
     offsets = new OffsetTable(record);
     groupStates = new GroupStateTable(record);
     registers = new RegisterTable(shardId, record.getRegisters());
@@ -306,8 +302,10 @@ interval = record.hasInterval() ? record.getInterval() : null;
     if (generation.getNumber() > 0) {
       record.setGeneration(generation);
     }
-    if (interval != null) { record.setInterval(interval); }
-topics.writeTo(record);
+    if (interval != null) {
+      record.setInterval(interval);
+    }
+    topics.writeTo(record);
     offsets.writeTo(record);
     groupStates.writeTo(record);
     registers.writeTo(record);
@@ -359,7 +357,8 @@ topics.writeTo(record);
       case REMOVE_TOPIC -> findNameHash(command.getRemoveTopic());
       case APPLY_RETENTION -> findNameHash(command.getApplyRetention());
       case EVICT_PRODUCER_STATE -> findNameHash(command.getEvictProducerState().getTopicId());
-      case END_PENDING_OFFSETS -> findNameHash(command.getEndPendingOffsets().getKey().getTopicId());
+      case END_PENDING_OFFSETS ->
+          findNameHash(command.getEndPendingOffsets().getKey().getTopicId());
       case LIMIT_SEAL_TIMES, EXPIRE_GROUP_STATES, KIND_NOT_SET -> OptionalInt.empty();
     };
   }
@@ -495,7 +494,7 @@ topics.writeTo(record);
         ReplicaStatus.newBuilder().setUnexamined(Generations.isUnexamined(generation, request));
     if (topic.isFailure()) {
       boolean isOwned = ownsHash(RangeId.fromKey(key.getRange()).getTopicId().getNameHash());
-return status.setDeletable(isOwned && topic.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).build();
+      return status.setDeletable(isOwned && topic.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).build();
     }
     Range range = topic.getValue().getRange(key.getRange().getIndex());
     Optional<SegmentInfo> segment = range.findSegment(key.getEpoch());

@@ -182,7 +182,8 @@ public final class TopicTable {
     rangeCount += topic.getRangeCount();
     topicBytes += topic.estimateHeapBytes(List.of());
     for (int index = 0; index < topic.getRangeCount(); index++) {
-      rangeMemory.addRange(topic.getRange(index)); toggleDigests(topic, index);
+      rangeMemory.addRange(topic.getRange(index));
+      toggleDigests(topic, index);
     }
     return topic;
   }

@@ -1,10 +1,9 @@
 package io.seglog.metadata.hosting;
 
-import io.seglog.protocol.message.ShardInfo;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.ShardInfo;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;

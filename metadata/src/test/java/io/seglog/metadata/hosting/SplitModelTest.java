@@ -1,16 +1,16 @@
 package io.seglog.metadata.hosting;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import org.junit.jupiter.params.provider.EnumSource;
 import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Queue;
-import java.util.Set;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Explores every state of one split with three voters. Any voter may restart at any time, also
@@ -86,12 +86,11 @@ final class SplitModelTest {
 
   private static final int[] SHIFTS =
       Arrays.stream(Field.values())
-          .mapToInt(
-              field ->
-                  Arrays.stream(Field.values())
-                      .filter(other -> other.compareTo(field) < 0)
-                      .mapToInt(other -> other.bitCount * other.valueCount)
-                      .sum())
+          .mapToInt(field ->
+              Arrays.stream(Field.values())
+                  .filter(other -> other.compareTo(field) < 0)
+                  .mapToInt(other -> other.bitCount * other.valueCount)
+                  .sum())
           .toArray();
 
   @ParameterizedTest
@@ -106,7 +105,8 @@ final class SplitModelTest {
     }
 
     State withValue(Field field, int voter, int value) {
-      return new State(bits ^ ((long) (getValue(field, voter) ^ value) << computeShift(field, voter)));
+      return new State(
+          bits ^ ((long) (getValue(field, voter) ^ value) << computeShift(field, voter)));
     }
 
     boolean isSet(Field field, int voter) {
@@ -189,9 +189,8 @@ final class SplitModelTest {
         return "two leaders";
       }
       if (state.hasQuorum(Field.ACKNOWLEDGEMENT)
-          && isQuorum(
-              voter ->
-                  state.isSet(Field.HAS_WRITE, voter) ? NO_REPLY : state.getReplyState(voter))) {
+          && isQuorum(voter ->
+              state.isSet(Field.HAS_WRITE, voter) ? NO_REPLY : state.getReplyState(voter))) {
         return "a candidate without the committed write can win";
       }
       IntPredicate canComplete =

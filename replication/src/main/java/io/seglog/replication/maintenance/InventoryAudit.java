@@ -1,9 +1,8 @@
 package io.seglog.replication.maintenance;
 
-import io.seglog.protocol.message.ErrorCode;
-
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListReplicas;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ReplicaPage;
@@ -216,7 +215,8 @@ public final class InventoryAudit {
     shards.removeIf(shard -> pendingShardIds.contains(shard.getShardId()));
     for (ShardInfo shard : shards) {
       var comparison =
-          new Comparison(shard,
+          new Comparison(
+              shard,
               loopSummaries.stream()
                   .map(summaries -> summaries.get(shard.getShardId()))
                   .filter(Objects::nonNull)
@@ -262,7 +262,7 @@ public final class InventoryAudit {
   /** The progress of the audit of one shard. */
   private final class Comparison {
     private final ShardInfo shard;
-private final List<Summary> summaries;
+    private final List<Summary> summaries;
     private final ListReplicas.Builder request;
 
     /** The summarized replicas that no page has named yet. */
@@ -275,7 +275,7 @@ private final List<Summary> summaries;
     private int failureCount;
 
     Comparison(ShardInfo shard, List<Summary> summaries) {
-this.shard = shard;
+      this.shard = shard;
       this.summaries = summaries;
       request =
           ListReplicas.newBuilder()
@@ -304,7 +304,10 @@ this.shard = shard;
       context
           .metadata()
           .submitOperation(
-              Operation.newBuilder().setListReplicas(request).setIntervalEpoch(shard.getIntervalEpoch()).build(),
+              Operation.newBuilder()
+                  .setListReplicas(request)
+                  .setIntervalEpoch(shard.getIntervalEpoch())
+                  .build(),
               PAGE_TIMEOUT_NANOS,
               result -> {
                 pacingTimer.cancel();
@@ -324,8 +327,11 @@ this.shard = shard;
     /** Starts again with the shards into which the interval has been split. */
     private void compareParts() {
       for (ShardInfo part : shardMap.listShards()) {
-        if (part.getFirstHash() <= shard.getLastHash() && part.getLastHash() >= shard.getFirstHash()) {
-          var comparison = new Comparison(part, summaries.stream().map(summary -> summary.selectShard(part)).toList());
+        if (part.getFirstHash() <= shard.getLastHash()
+            && part.getLastHash() >= shard.getFirstHash()) {
+          var comparison =
+              new Comparison(
+                  part, summaries.stream().map(summary -> summary.selectShard(part)).toList());
           comparisons.add(comparison);
           stepQueue.add(comparison);
         }

@@ -1,7 +1,6 @@
 package io.seglog.replication.maintenance;
 
 import io.seglog.membership.ShardIntervals;
-
 import io.seglog.membership.ShardMap;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ShardInfo;
@@ -159,7 +158,9 @@ final class LoopInventory {
     SegmentId segmentId = replica.getSegmentId();
     ShardInfo shard = shardMap.findShardByHash(segmentId.rangeId().getTopicId().getNameHash());
     if (shard != null && isComplete(replica) && !replica.isDeleted()) {
-      summariesByShard.computeIfAbsent(shard.getShardId(), _ -> new Summary()).addSegment(segmentId);
+      summariesByShard
+          .computeIfAbsent(shard.getShardId(), _ -> new Summary())
+          .addSegment(segmentId);
     }
   }
 

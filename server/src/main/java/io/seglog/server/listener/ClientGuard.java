@@ -153,7 +153,12 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
           callback.accept(checkPolicy(Permission.ALTER));
       case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
-      case INITIALIZE_CLUSTER, MANAGE_BROKER, SEAL_UNCLEANLY, RECOVER_SHARD, RESUME_SHARD_CLEANUP, SPLIT_SHARD ->
+      case INITIALIZE_CLUSTER,
+          MANAGE_BROKER,
+          SEAL_UNCLEANLY,
+          RECOVER_SHARD,
+          RESUME_SHARD_CLEANUP,
+          SPLIT_SHARD ->
           callback.accept(checkCluster(Permission.ALTER));
       case CHANGE_CLUSTER_SETTINGS -> callback.accept(checkCluster(Permission.ALTER_CONFIGS));
       default ->

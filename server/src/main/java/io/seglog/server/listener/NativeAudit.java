@@ -1,7 +1,5 @@
 package io.seglog.server.listener;
 
-import io.seglog.protocol.message.SplitShardRequest;
-
 import com.google.protobuf.MessageLite;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
@@ -25,6 +23,7 @@ import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardBackupChunk;
+import io.seglog.protocol.message.SplitShardRequest;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.runtime.rpc.RpcCall;
@@ -93,8 +92,12 @@ public final class NativeAudit {
               "abort-transaction",
               abort.getTransactionalId(),
               abort.hasProducerId() ? "producer=" + abort.getProducerId() : "");
-      case SplitShardRequest shard -> new Change("split-shard", String.valueOf(shard.getShardId()), "interval-epoch=" + shard.getIntervalEpoch());
-case ResumeCleanup shard ->
+      case SplitShardRequest shard ->
+          new Change(
+              "split-shard",
+              String.valueOf(shard.getShardId()),
+              "interval-epoch=" + shard.getIntervalEpoch());
+      case ResumeCleanup shard ->
           new Change("resume-cleanup", String.valueOf(shard.getShardId()), "");
       case RangeKey range when type == MessageType.SEAL_UNCLEANLY ->
           describeRange("seal-uncleanly", range, "");

@@ -126,7 +126,10 @@ public final class ClusterHealthService {
     control
         .router()
         .submitOperation(
-            Operation.newBuilder().setGetShardHealth(request).setIntervalEpoch(shard.getIntervalEpoch()).build(),
+            Operation.newBuilder()
+                .setGetShardHealth(request)
+                .setIntervalEpoch(shard.getIntervalEpoch())
+                .build(),
             SHARD_TIMEOUT_NANOS,
             result -> {
               if (result.isFailure()) {

@@ -62,7 +62,11 @@ record GenerationFounder(
         value ->
             value.respondents().stream()
                 .map(Respondent::summary)
-                .<List<?>>map(summary -> List.of(summary.getBroker(), summary.getLastPosition()))
+                .<List<?>>map(summary ->
+                    List.of(
+                        summary.getBroker(),
+                        summary.getLastPosition(),
+                        summary.getShard().getIntervalEpoch()))
                 .toList();
     if (!describeState.apply(fenced).equals(describeState.apply(survey))) {
       return Result.ofFailure(

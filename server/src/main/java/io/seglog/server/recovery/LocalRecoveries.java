@@ -1,7 +1,10 @@
 package io.seglog.server.recovery;
 
 import com.google.protobuf.ByteString;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.CapturedLog;
+import io.seglog.metadata.hosting.FoundingTerms;
 import io.seglog.metadata.hosting.ShardView;
 import io.seglog.metadata.recovery.RecoverySource;
 import io.seglog.metadata.state.ShardSnapshots;
@@ -134,7 +137,7 @@ final class LocalRecoveries {
       ShardSurvey survey,
       RecoverShardRequest request,
       @Nullable ByteString backupState) {
-    ShardInfo shard = control.membership().getShardMap().findShard(survey.shardId());
+    ShardInfo shard = findCurrentShard(survey);
     if (shard == null
         || survey.listVoterCandidates().size() < 2
         || survey.selectCoordinator().getBrokerId() != getLocalId()) {
@@ -142,10 +145,33 @@ final class LocalRecoveries {
     }
     return survey
         .checkNoLeaderIsExpected()
+        .flatMap(_ -> survey.checkChildrenHaveLogs())
         .flatMap(_ ->
             backupState != null && survey.prefersBackup(request)
                 ? startFromBackup(recovery, shard, survey, request.getBackup(), backupState)
                 : startFromLocalLog(recovery, shard, survey));
+  }
+
+  /**
+   * Includes every split that a respondent knows of, also through the child alone. The new
+   * generation would take the interval of any other child back.
+   */
+  private @Nullable ShardInfo findCurrentShard(ShardSurvey survey) {
+    ShardMap shardMap = control.membership().getShardMap();
+    survey.respondents().stream()
+        .map(Respondent::summary)
+        .filter(ShardReplicaSummary::hasShard)
+        .forEach(summary -> shardMap.mergeShard(summary.getShard()));
+    ShardInfo shard = shardMap.findShard(survey.shardId());
+    int initialCount = shardMap.countInitialShards();
+    while (shard != null && initialCount > 0) {
+      ShardInfo child = shardMap.findShard(ShardIntervals.computeChildId(shard, initialCount));
+      if (child == null || child.getSplitTerm() < FoundingTerms.getFoundingTerm(shard.getTerm())) {
+        return shard;
+      }
+      shard = ShardIntervals.splitShard(shard, initialCount, child.getSplitTerm());
+    }
+    return null;
   }
 
   private Result<Empty> startFromBackup(
@@ -174,18 +200,22 @@ final class LocalRecoveries {
       ShardRecovery recovery, ShardInfo shard, ShardSurvey survey) {
     int shardId = shard.getShardId();
     Optional<Respondent> local = survey.findNewestSurvivor();
-    Optional<CapturedLog> log = control.shardHost().captureLog(shardId);
+    boolean hasOwnLog = local.filter(Respondent::hasLog).isPresent();
+    Optional<CapturedLog> log =
+        control.shardHost().captureLog(hasOwnLog ? shardId : shard.getParentShardId());
     if (local.isEmpty() || log.isEmpty()) {
       return Result.ofFailure(MEMBERS_CHANGED);
     }
-    LogPosition position = local.get().summary().getLastPosition();
+    ShardReplicaSummary summary = local.get().summary();
+    LogPosition position = hasOwnLog ? summary.getLastPosition() : summary.getParentPosition();
     boolean missesKnownCommit =
-        LogPositions.ORDER.compare(position, ShardView.getCommitPosition(shard)) < 0;
+        !hasOwnLog || LogPositions.ORDER.compare(position, ShardView.getCommitPosition(shard)) < 0;
     recovery.recoverShard(
         shard,
         survey,
         new RecoverySource(
-            "the log on broker %d, up to index %d".formatted(getLocalId(), position.getIndex()),
+            "the log %son broker %d, up to index %d"
+                .formatted(hasOwnLog ? "" : "of the parent ", getLocalId(), position.getIndex()),
             missesKnownCommit || survey.findRespondent(ShardReplicaSummary::getCurrent).isEmpty(),
             () -> RecoverySource.replayLog(shardId, log.get())),
         position.getTerm(),

@@ -93,7 +93,9 @@ public final class ShardRecovery {
             .clearTerm()
             .clearRevision()
             .clearLeaderId()
-            .clearVoterIds().clearRetainsChild().clearNeedsParent()
+            .clearVoterIds()
+            .clearRetainsChild()
+            .clearNeedsParent()
             .setGeneration(FoundingTerms.getGeneration(foundingTerm))
             .build();
     LOG.warn("Recovering shard {} from {}", shard.getShardId(), source.description());

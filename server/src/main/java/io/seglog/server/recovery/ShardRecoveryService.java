@@ -186,7 +186,8 @@ public final class ShardRecoveryService {
     Optional<Respondent> coordinator =
         survey.findRespondent(summary -> !summary.getRecoveryStep().isEmpty());
     RecoverShardRequest request = call.getRequest();
-    Result<Empty> check = survey.checkNoLeaderIsExpected();
+    Result<Empty> check =
+        survey.checkNoLeaderIsExpected().flatMap(_ -> survey.checkChildrenHaveLogs());
     if (coordinator.isPresent()) {
       call.sendResponse(describeWork(coordinator.get().summary().getRecoveryStep()));
     } else if (check.isFailure()) {

@@ -106,7 +106,10 @@ record ShardSurvey(
                             requireNonNull(membersByLoss.get(true))))));
   }
 
-  /** Returns the member with the newest log. All surveys that see the same logs select the same. */
+  /**
+   * Returns the member with the newest log, or else with the newest log of the parent from before
+   * the split. All surveys that see the same logs select the same.
+   */
   Optional<Respondent> findNewestSurvivor() {
     return respondents.stream()
         .filter(Respondent::hasLog)
@@ -115,7 +118,29 @@ record ShardSurvey(
                     (Respondent respondent) -> respondent.summary().getLastPosition(),
                     LogPositions.ORDER)
                 .thenComparing(respondent -> respondent.summary().getCurrent())
-                .thenComparing(Respondent::getBrokerId, Comparator.reverseOrder()));
+                .thenComparing(Respondent::getBrokerId, Comparator.reverseOrder()))
+        .or(() ->
+            respondents.stream()
+                .filter(respondent -> respondent.summary().hasParentPosition())
+                .max(
+                    Comparator.comparing(
+                        respondent -> respondent.summary().getParentPosition(),
+                        LogPositions.ORDER)));
+  }
+
+  /** Fails if the log that a recovery would replace is the only source of a child. */
+  Result<Empty> checkChildrenHaveLogs() {
+    return findNewestSurvivor().stream()
+        .flatMap(newest -> newest.summary().getContainedChildIdsList().stream())
+        .filter(childId ->
+            findRespondent(summary -> summary.getHostedChildIdsList().contains(childId)).isEmpty())
+        .findFirst()
+        .map(childId ->
+            Result.<Empty>ofFailure(
+                ErrorCode.INVALID_REQUEST,
+                "shard %d has split from shard %d, whose log is the only one with its topics; recover shard %d first"
+                    .formatted(childId, shardId, childId)))
+        .orElse(Result.DONE);
   }
 
   /** Returns whether {@code request} has a backup that is newer than every surviving log. */

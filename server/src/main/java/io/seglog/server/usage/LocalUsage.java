@@ -1,9 +1,5 @@
 package io.seglog.server.usage;
 
-import java.util.stream.IntStream;
-
-import io.seglog.protocol.message.UsageSource;
-
 import io.seglog.membership.Member;
 import io.seglog.metadata.leader.ShardServer;
 import io.seglog.metadata.state.Range;
@@ -14,6 +10,7 @@ import io.seglog.protocol.TopicPrefixes;
 import io.seglog.protocol.message.QuotaCheck;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageQuery;
+import io.seglog.protocol.message.UsageSource;
 import io.seglog.protocol.message.UsageTable;
 import io.seglog.protocol.message.UsageTables;
 import io.seglog.replication.TrafficCounter;
@@ -40,6 +37,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +94,7 @@ final class LocalUsage {
   }
 
   void answerQuery(UsageQuery query, UsageSource source, Consumer<UsageTables> callback) {
-List<Integer> shardIds = source.getShardIdsList();
+    List<Integer> shardIds = source.getShardIdsList();
     UsageTables selection = query.getSelection();
     Predicate<String> counts = name -> name.startsWith(query.getNamePrefix());
     List<Topic> topics;
@@ -126,7 +124,7 @@ List<Integer> shardIds = source.getShardIdsList();
 
   /** Runs periodically, so it allocates nothing per topic. */
   void measureQuotas(QuotaCheck check, UsageSource source, Consumer<UsageTables> callback) {
-List<Integer> shardIds = source.getShardIdsList();
+    List<Integer> shardIds = source.getShardIdsList();
     long nowNanos = broker.controlLoop().environment().clock().getNanoTime();
     long previousNanos =
         Objects.requireNonNullElse(checkNanosBySender.put(check.getSenderId(), nowNanos), nowNanos);
@@ -162,10 +160,13 @@ List<Integer> shardIds = source.getShardIdsList();
         callback);
   }
 
-  private List<Integer> listMissingShardIds(UsageSource source, BiPredicate<ShardServer, Integer> isCurrent) {
+  private List<Integer> listMissingShardIds(
+      UsageSource source, BiPredicate<ShardServer, Integer> isCurrent) {
     ShardServer shards = broker.controlLoop().shardServer();
     return IntStream.range(0, source.getShardIdsCount())
-        .filter(index -> !isCurrent.test(shards, source.getShardIds(index)) || !shards.hasInterval(source.getShardIds(index), source.getIntervalEpochs(index)))
+        .filter(index ->
+            !isCurrent.test(shards, source.getShardIds(index))
+                || !shards.hasInterval(source.getShardIds(index), source.getIntervalEpochs(index)))
         .mapToObj(source::getShardIds)
         .toList();
   }

@@ -78,7 +78,10 @@ final class UsageCollector {
           .filter(Objects::nonNull)
           .findFirst()
           .ifPresentOrElse(
-              source -> source.addShardIds(shard.getShardId()).addIntervalEpochs(shard.getIntervalEpoch()),
+              source ->
+                  source
+                      .addShardIds(shard.getShardId())
+                      .addIntervalEpochs(shard.getIntervalEpoch()),
               () -> missing.addMissingShardIds(shard.getShardId()));
     }
     sourcesById.values().forEach(request::addSources);

@@ -114,13 +114,13 @@ public final class UsageServices {
       return;
     }
     switch (request.getKindCase()) {
-      case QUERY ->
-          localUsage.answerQuery(request.getQuery(), source, call::sendResponse);
+      case QUERY -> localUsage.answerQuery(request.getQuery(), source, call::sendResponse);
       case QUOTA_CHECK -> {
         if (membership.isReady()) {
           UsageTables estimates = quotas.applyCheck(request.getQuotaCheck());
           localUsage.measureQuotas(
-              request.getQuotaCheck(), source,
+              request.getQuotaCheck(),
+              source,
               tables -> call.sendResponse(tables.toBuilder().mergeFrom(estimates).build()));
         } else {
           // The shards may still expect this broker's previous incarnation to report its segments.

@@ -1,10 +1,10 @@
 package io.seglog.simulation.fault;
 
 import io.seglog.client.admin.AdminCore;
-import java.time.Duration;
-import java.util.List;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.List;
 
 /** An operator who splits random shards at random times, whatever faults are active. */
 public final class RandomSplits {
@@ -34,12 +34,12 @@ public final class RandomSplits {
     if (!isRunning) {
       return;
     }
-    admin.describeCluster(
-        result -> {
-          List<ShardInfo> shards = result.isSuccess() ? result.getValue().getShardsList() : List.of();
-          if (!shards.isEmpty() && shards.size() < cluster.getProfile().shardCount() + MAX_ADDED_SHARD_COUNT) {
-            admin.splitShard(cluster.getSampler().drawElement(shards), _ -> {});
-          }
-        });
+    admin.describeCluster(result -> {
+      List<ShardInfo> shards = result.isSuccess() ? result.getValue().getShardsList() : List.of();
+      if (!shards.isEmpty()
+          && shards.size() < cluster.getProfile().shardCount() + MAX_ADDED_SHARD_COUNT) {
+        admin.splitShard(cluster.getSampler().drawElement(shards), _ -> {});
+      }
+    });
   }
 }

@@ -1,7 +1,5 @@
 package io.seglog.simulation.coordinator;
 
-import io.seglog.simulation.fault.RandomSplits;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
@@ -17,6 +15,7 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.simulation.fault.FaultInjector;
 import io.seglog.simulation.fault.FaultType;
+import io.seglog.simulation.fault.RandomSplits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -73,7 +72,9 @@ final class RandomTransactionTest {
     try {
       awaitRecovery(cluster);
       var workload = new TransactionWorkload(cluster);
-if (splitsShards) { new RandomSplits(cluster); }
+      if (splitsShards) {
+        new RandomSplits(cluster);
+      }
       simulator.runFor(sampler.drawDuration(100, 5000));
       if (sampler.drawBoolean(0.15)) {
         stopEachShard(cluster);
@@ -93,8 +94,8 @@ if (splitsShards) { new RandomSplits(cluster); }
                   .filter(_ ->
                       cluster.getHistory().getTransactions().countCommits() < commitCount + 20));
       verifyFinalState(workload);
-assertThat(cluster.sumCounters().get("shard_splits") > 0).isEqualTo(splitsShards);
-} catch (AssertionError | RuntimeException e) {
+      assertThat(cluster.sumCounters().get("shard_splits") > 0).isEqualTo(splitsShards);
+    } catch (AssertionError | RuntimeException e) {
       if (!cluster.getHistory().hasViolations()) {
         cluster.getHistory().addViolation(e);
       }

@@ -1,20 +1,17 @@
 package io.seglog.simulation.groups;
 
-import java.util.Objects;
-import io.seglog.membership.ShardIntervals;
-import io.seglog.membership.ShardMap;
-import org.junit.jupiter.api.Test;
-import io.seglog.protocol.TopicNames;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.group.GroupSession;
 import io.seglog.groups.query.ShardAccess;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.membership.ShardMap;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommittedOffset;
@@ -33,12 +30,14 @@ import io.seglog.simulation.groups.GroupCluster.TestMember;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -195,11 +194,14 @@ class GroupFaultTest {
         seed,
         (cluster, members) -> {
           endFaults(cluster);
-          cluster.runUntil(() -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
+          cluster.runUntil(
+              () -> cluster.brokers.getBrokers().stream().allMatch(SimulatedBroker::isReady));
           cluster.simulator.runFor(Duration.ofSeconds(3));
           ShardMap shardMap = cluster.brokers.getShardMap();
           for (String name : List.of("clicks", GroupCluster.GROUP)) {
-            cluster.admin.splitShard(Objects.requireNonNull(shardMap.findShardByHash(TopicNames.hashName(name))), _ -> {});
+            cluster.admin.splitShard(
+                Objects.requireNonNull(shardMap.findShardByHash(TopicNames.hashName(name))),
+                _ -> {});
           }
           cluster.simulator.runFor(cluster.brokers.getSampler().drawDuration(1, 400));
           injectFault(cluster, members);
@@ -216,8 +218,12 @@ class GroupFaultTest {
     GroupSession.Assignment assignment = member.assignment;
 
     for (String name : List.of("clicks", GroupCluster.GROUP)) {
-      ShardInfo child; do { ShardInfo parent = Objects.requireNonNull(cluster.brokers.getShardMap().findShardByHash(TopicNames.hashName(name)));
-        
+      ShardInfo child;
+      do {
+        ShardInfo parent =
+            Objects.requireNonNull(
+                cluster.brokers.getShardMap().findShardByHash(TopicNames.hashName(name)));
+
         child = cluster.awaitValue(callback -> cluster.admin.splitShard(parent, callback));
         cluster.simulator.runFor(Duration.ofSeconds(1));
       } while (!ShardIntervals.ownsHash(child, TopicNames.hashName(name)));

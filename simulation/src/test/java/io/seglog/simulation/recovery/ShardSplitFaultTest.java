@@ -1,20 +1,20 @@
 package io.seglog.simulation.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.membership.ShardMap;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.metrics.Metrics;
+import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.Broker;
+import io.seglog.simulation.cluster.Sampler;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.seglog.runtime.metrics.Metrics;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.seglog.simulation.cluster.Sampler;
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.membership.ShardMap;
-import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.runtime.simulated.SimulatedDisk;
 import java.util.SplittableRandom;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Crashes, pauses and rolls back voters at each step of a split under load. */
 class ShardSplitFaultTest {
@@ -53,19 +53,24 @@ class ShardSplitFaultTest {
     Sampler sampler = fixture.cluster.getSampler();
     var load = new SplitLoad(fixture);
     List<SimulatedBroker> voters = fixture.listVoters();
-    SimulatedBroker victim = sampler.drawBoolean(0.4) ? voters.getFirst() : sampler.drawElement(voters);
+    SimulatedBroker victim =
+        sampler.drawBoolean(0.4) ? voters.getFirst() : sampler.drawElement(voters);
     SimulatedDisk.Snapshot oldDisk = victim.getMachine().getDisk().createSnapshot();
     ShardInfo parent = fixture.getShard();
 
     fixture.admin.splitShard(parent, _ -> {});
-    fixture.simulator.runUntil(() -> voters.stream().anyMatch(voter -> hasReached(voter, step)), TIMEOUT);
+    fixture.simulator.runUntil(
+        () -> voters.stream().anyMatch(voter -> hasReached(voter, step)), TIMEOUT);
     fixture.simulator.runFor(sampler.drawDuration(0.001, 3));
     switch (fault) {
       case POWER_LOSS -> victim.getMachine().cutPower();
       case TORN_WRITES ->
           voters.stream()
               .map(SimulatedBroker::getMachine)
-              .forEach(machine -> machine.getDisk().runAfterModifications(sampler.drawInteger(0, 30), machine::cutPower));
+              .forEach(machine ->
+                  machine
+                      .getDisk()
+                      .runAfterModifications(sampler.drawInteger(0, 30), machine::cutPower));
       case PAUSE -> victim.getMachine().getProcess().setPaused(true);
       case ROLLBACK -> {
         victim.getMachine().killProcess();
@@ -83,9 +88,11 @@ class ShardSplitFaultTest {
       voter.getMachine().getProcess().setPaused(false);
     }
 
-    ShardInfo child = fixture.requireSuccess(callback -> fixture.admin.splitShard(parent, callback));
+    ShardInfo child =
+        fixture.requireSuccess(callback -> fixture.admin.splitShard(parent, callback));
     assertThat(child.getShardId()).isEqualTo(CHILD_ID);
-    fixture.simulator.runUntil(() -> voters.stream().allMatch(voter -> hasReached(voter, Step.RELEASED)), TIMEOUT);
+    fixture.simulator.runUntil(
+        () -> voters.stream().allMatch(voter -> hasReached(voter, Step.RELEASED)), TIMEOUT);
     load.verifyResults();
     assertThat(fixture.cluster.getShardMap().listShards()).hasSize(2);
   }

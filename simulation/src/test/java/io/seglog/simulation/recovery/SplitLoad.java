@@ -1,19 +1,20 @@
 package io.seglog.simulation.recovery;
 
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.seglog.protocol.message.ErrorCode;
-import java.util.stream.IntStream;
+import io.seglog.protocol.message.TopicSummary;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.seglog.protocol.message.TopicSummary;
 import java.util.TreeSet;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.stream.IntStream;
 
 /** Appends that seal often, topic churn and listings, each checked as it returns. */
 final class SplitLoad {
-  static final List<String> TOPICS = IntStream.range(0, 12).mapToObj(index -> "stable-" + index).toList();
+  static final List<String> TOPICS =
+      IntStream.range(0, 12).mapToObj(index -> "stable-" + index).toList();
 
   private final RecoveryFixture fixture;
   private final Set<String> createdNames = new TreeSet<>();
@@ -41,7 +42,11 @@ final class SplitLoad {
     fixture.runSeconds(25);
     assertThat(fixture.appendFailures).isEmpty();
     assertThat(listingCount).isPositive();
-    assertThat(fixture.listTopics()).extracting(TopicSummary::getName).containsAll(createdNames).containsAll(TOPICS).doesNotHaveDuplicates();
+    assertThat(fixture.listTopics())
+        .extracting(TopicSummary::getName)
+        .containsAll(createdNames)
+        .containsAll(TOPICS)
+        .doesNotHaveDuplicates();
     fixture.verifyAllRecords();
     assertThat(fixture.cluster.sumCounters()).containsEntry("shard_replica_failures", 0L);
   }
@@ -68,7 +73,9 @@ final class SplitLoad {
             fixture.admin.describeTopic(
                 name,
                 lookup -> {
-                  assertThat(creation.isSuccess() && lookup.hasErrorCode(ErrorCode.UNKNOWN_TOPIC)).as("%s is lost", name).isFalse();
+                  assertThat(creation.isSuccess() && lookup.hasErrorCode(ErrorCode.UNKNOWN_TOPIC))
+                      .as("%s is lost", name)
+                      .isFalse();
                   if (isKept && creation.isSuccess()) {
                     createdNames.add(name);
                     churnTopic();
@@ -85,7 +92,9 @@ final class SplitLoad {
             fixture.admin.describeTopic(
                 name,
                 lookup -> {
-                  assertThat(deletion.isSuccess() && lookup.isSuccess()).as("%s has returned", name).isFalse();
+                  assertThat(deletion.isSuccess() && lookup.isSuccess())
+                      .as("%s has returned", name)
+                      .isFalse();
                   fixture.simulator.schedule(Duration.ofMillis(5), this::churnTopic);
                 }));
   }
@@ -99,7 +108,9 @@ final class SplitLoad {
         listing -> {
           if (listing.isSuccess() && listing.getValue().unavailableShardIds().isEmpty()) {
             listingCount++;
-            assertThat(listing.getValue().topics()).extracting(TopicSummary::getName).containsExactlyInAnyOrderElementsOf(TOPICS);
+            assertThat(listing.getValue().topics())
+                .extracting(TopicSummary::getName)
+                .containsExactlyInAnyOrderElementsOf(TOPICS);
           }
           fixture.simulator.schedule(Duration.ofMillis(3), this::listTopics);
         });

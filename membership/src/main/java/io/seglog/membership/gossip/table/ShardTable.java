@@ -1,25 +1,23 @@
 package io.seglog.membership.gossip.table;
 
-import java.util.Objects;
-import java.util.stream.Stream;
-
 import io.seglog.membership.ShardIntervals;
-import io.seglog.protocol.message.ShardSplit;
-
 import io.seglog.membership.ShardMap;
 import io.seglog.membership.VersionedCache;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardSplit;
 import io.seglog.runtime.EventLoop;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Stores the newest known value of each shard. */
@@ -76,7 +74,10 @@ public final class ShardTable implements ShardMap {
       // Nobody waits for a change of voters, and replacing a rack causes dozens of them.
       disseminator.spreadShard(
           shard,
-          previous == null || previous.getTerm() != shard.getTerm() || previous.getIntervalEpoch() != shard.getIntervalEpoch() || !previous.hasLeaderId());
+          previous == null
+              || previous.getTerm() != shard.getTerm()
+              || previous.getIntervalEpoch() != shard.getIntervalEpoch()
+              || !previous.hasLeaderId());
     }
   }
 
@@ -138,7 +139,7 @@ public final class ShardTable implements ShardMap {
         shardsByFirstHash, firstUncoveredHash > Integer.MAX_VALUE ? shards : List.of());
   }
 
-private Stream<ShardInfo> streamSubtree(ShardInfo shard) {
+  private Stream<ShardInfo> streamSubtree(ShardInfo shard) {
     return Stream.concat(
         Stream.of(shard),
         shard.getSplitsList().stream()

@@ -111,7 +111,8 @@ public final class GossipCodec {
 
   private static boolean isValidShard(ShardInfo shard) {
     return shard.getShardId() >= 0
-        && shard.getFirstHash() <= shard.getLastHash() && shard.getSplitsList().stream().allMatch(split -> split.getChildId() > shard.getShardId())
+        && shard.getFirstHash() <= shard.getLastHash()
+        && shard.getSplitsList().stream().allMatch(split -> split.getChildId() > shard.getShardId())
         && hasValidSize(shard);
   }
 

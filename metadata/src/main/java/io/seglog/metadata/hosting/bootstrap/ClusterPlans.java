@@ -30,15 +30,14 @@ public final class ClusterPlans {
   }
 
   public static int computeDefaultShardCount(int brokerCount) {
-    return Math.clamp(brokerCount / BROKERS_PER_DEFAULT_SHARD, MIN_DEFAULT_SHARD_COUNT, MAX_SHARD_COUNT);
+    return Math.clamp(
+        brokerCount / BROKERS_PER_DEFAULT_SHARD, MIN_DEFAULT_SHARD_COUNT, MAX_SHARD_COUNT);
   }
 
   /** A {@code requestedShardCount} of 0 selects the default. */
   static ClusterPlan createPlan(List<Member> brokers, int requestedShardCount) {
     int shardCount =
-        requestedShardCount > 0
-            ? requestedShardCount
-            : computeDefaultShardCount(brokers.size());
+        requestedShardCount > 0 ? requestedShardCount : computeDefaultShardCount(brokers.size());
     ClusterPlan.Builder plan = ClusterPlan.newBuilder();
     brokers.forEach(broker -> plan.addFounderIncarnations(broker.identity().getIncarnation()));
     for (List<MemberId> voters : ShardPlacement.assignInitialVoters(brokers, shardCount)) {
