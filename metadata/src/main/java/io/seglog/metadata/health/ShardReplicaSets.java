@@ -4,6 +4,7 @@ import io.seglog.metadata.hosting.CapturedLog;
 import io.seglog.metadata.recovery.RecoverySource;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.SealedSegments;
+import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.SegmentEnds;
@@ -21,8 +22,10 @@ public record ShardReplicaSets(
   public record ListedCopies(List<SegmentEnds.Entry> segments, List<BrokerIdentity> replicas) {}
 
   /** Applies the whole log to a temporary state. Blocks for about as long as a snapshot takes. */
-  public static ShardReplicaSets replayLog(int shardId, CapturedLog log, long storageId) {
+  public static ShardReplicaSets replayLog(
+      int shardId, int lastHash, CapturedLog log, long storageId) {
     ShardState state = RecoverySource.replayLog(shardId, log);
+    state.retainInterval(0, lastHash, ShardListener.NONE);
     return new ShardReplicaSets(
         storageId,
         new SealedSegments(state.getTopics()).groupSegmentsOnStorage(storageId),

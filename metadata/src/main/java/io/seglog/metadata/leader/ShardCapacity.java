@@ -161,8 +161,9 @@ final class ShardCapacity {
 
   /** A split moves no register, so it leaves an initial shard its whole share for them. */
   private long computeRegisterShareBytes() {
-    long initialShardCount =
-        hostedShards.stream().filter(shard -> !shard.getShardInfo().hasParentShardId()).count();
+    double initialShardCount =
+        (double)
+            hostedShards.stream().filter(shard -> !shard.getShardInfo().hasParentShardId()).count();
     return (long) (stateBytes / Math.max(1, Math.max(initialShardCount, sumWeights())));
   }
 

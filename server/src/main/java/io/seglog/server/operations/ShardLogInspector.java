@@ -52,7 +52,7 @@ final class ShardLogInspector {
    */
   private static final int REPLAY_RESERVE_DIVISOR = 4;
 
-  private record Replay(LogPosition lastPosition, ShardReplicaSets replicaSets) {}
+  private record Replay(LogPosition lastPosition, int lastHash, ShardReplicaSets replicaSets) {}
 
   private final ShardHost shardHost;
   private final ShardServer shardServer;
@@ -177,6 +177,7 @@ final class ShardLogInspector {
     Runnable inspectNext = () -> inspectFrom(index + 1, request, response, callback);
     replayLog(
         shardId,
+        request.getLastHashes(index),
         request.getStorageId(),
         eventLoop.bindCallback(result ->
             result.ifPresentOrElse(
@@ -216,11 +217,13 @@ final class ShardLogInspector {
   }
 
   /** {@code callback} may run on the worker. */
-  private void replayLog(int shardId, long storageId, Consumer<Optional<Replay>> callback) {
+  private void replayLog(
+      int shardId, int lastHash, long storageId, Consumer<Optional<Replay>> callback) {
     Optional<LogPosition> position = shardHost.findLastPosition(shardId);
     Optional<Replay> cached =
         Optional.ofNullable(replaysByShard.get(shardId))
-            .filter(replay -> replay.replicaSets.storageId() == storageId)
+            .filter(replay ->
+                replay.replicaSets.storageId() == storageId && replay.lastHash == lastHash)
             .filter(replay -> position.equals(Optional.of(replay.lastPosition)));
     if (position.isEmpty() || cached.isPresent()) {
       callback.accept(cached);
@@ -234,7 +237,9 @@ final class ShardLogInspector {
         replay =
             Optional.of(
                 new Replay(
-                    position.orElseThrow(), ShardReplicaSets.replayLog(shardId, log, storageId)));
+                    position.orElseThrow(),
+                    lastHash,
+                    ShardReplicaSets.replayLog(shardId, lastHash, log, storageId)));
       } catch (RuntimeException | AssertionError e) {
         LOG.warn("cannot replay the log of shardId={}", shardId, e);
       }

@@ -23,6 +23,7 @@ import io.seglog.runtime.loop.FanOut;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -142,6 +143,12 @@ record StorageLossAssessor(
         InspectShardLogsRequest.newBuilder()
             .setStorageId(storage.getStorageId())
             .addAllShardIds(shardIds)
+            .addAllLastHashes(
+                shardIds.stream()
+                    .map(shardId ->
+                        Objects.requireNonNull(membership.getShardMap().findShard(shardId))
+                            .getLastHash())
+                    .toList())
             .build();
     FanOut.<Integer, InspectShardLogsResponse>collectResults(
         voterIds,

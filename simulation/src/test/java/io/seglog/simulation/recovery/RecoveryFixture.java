@@ -90,9 +90,13 @@ final class RecoveryFixture {
   private long sentCount;
 
   RecoveryFixture(long seed, int brokerCount) {
+    this(seed, brokerCount, Settings.DEFAULTS);
+  }
+
+  RecoveryFixture(long seed, int brokerCount, Settings baseSettings) {
     simulator = new Simulator(seed);
     Settings settings =
-        Settings.DEFAULTS
+        baseSettings
             .withValue(StorageSettings.CACHE_BYTES, "256KiB")
             .withValue(StorageSettings.FILE_BYTES, "128KiB")
             .withValue(StorageSettings.RESERVED_BYTES, "8MiB")

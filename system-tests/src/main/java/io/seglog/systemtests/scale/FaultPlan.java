@@ -25,7 +25,9 @@ record FaultPlan(
     KILL,
     ISOLATE,
     STARVE,
-    START
+    START,
+    /** Starts a few brokers at a time, each group once the previous one is ready. */
+    START_GRADUALLY
   }
 
   static FaultPlan create(Action action, List<Integer> brokerIds, String subject) {

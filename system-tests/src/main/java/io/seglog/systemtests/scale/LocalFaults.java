@@ -7,10 +7,12 @@ import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.LocalCluster;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Gatherers;
 
 /** Applies the part of a fault plan that concerns the broker processes of one host. */
 record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
   private static final long STARVATION_PERIOD_MILLIS = 250;
+  private static final int START_GROUP_SIZE = 6;
 
   /** Blocks until the fault has ended. */
   void applyFault(FaultPlan plan) {
@@ -27,6 +29,10 @@ record LocalFaults(LocalCluster cluster, int starvedCpuPercent) {
     switch (plan.action()) {
       case NONE -> {}
       case START -> cluster.addBrokers(localIds.size());
+      case START_GRADUALLY ->
+          localIds.stream()
+              .gather(Gatherers.windowFixed(START_GROUP_SIZE))
+              .forEach(group -> cluster.addBrokers(group.size()));
       case PAUSE -> pauseUntil(brokers, plan, plan.getDurationMillis());
       case KILL -> {
         BrokerProcesses.sendSignal(brokers, "KILL");

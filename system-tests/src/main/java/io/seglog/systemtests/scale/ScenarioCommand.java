@@ -66,6 +66,8 @@ public final class ScenarioCommand implements Callable<Integer> {
               defineScenario(
                   "rack-kill", context -> new RackLossScenario(context, FaultPlan.Action.KILL)),
               defineScenario("growth", GrowthScenario::new),
+              defineScenario("splits", context -> new SplitScenario(context, false)),
+              defineScenario("expansion", context -> new SplitScenario(context, true)),
               defineScenario("decommission", DecommissionScenario::new),
               defineScenario("stampede", context -> new StampedeScenario(context, false)),
               defineScenario("kafka-stampede", context -> new StampedeScenario(context, true)),
@@ -83,7 +85,8 @@ public final class ScenarioCommand implements Callable<Integer> {
       arity = "1..*",
       paramLabel = "SCENARIO",
       description =
-          "rack-loss, rack-kill, growth, decommission, stampede, kafka-stampede, shard-loss,"
+          "rack-loss, rack-kill, growth, expansion, splits, decommission, stampede,"
+              + " kafka-stampede, shard-loss,"
               + " datacenter-loss, datacenter-and-broker-loss, steady, starvation or overload."
               + " Several run in order. A suffix such as :20s overrides --fault-duration, and"
               + " :20s:5000 also --rate.")

@@ -43,6 +43,14 @@ final class ScenarioOptions {
   int creationCount;
 
   @Option(
+      names = "--final-brokers",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description =
+          "Brokers after an expansion, which adds 1,000 topics for each. Default: ${DEFAULT-VALUE}")
+  int finalBrokerCount = 100;
+
+  @Option(
       names = "--clients",
       paramLabel = "N",
       converter = Converters.Count.class,
