@@ -35,6 +35,10 @@ public final class ShardPlacement {
 
   private final Map<Integer, Integer> voterCountsByBroker = new HashMap<>();
   private final Map<Integer, Integer> leaderCountsByBroker = new HashMap<>();
+
+  /** By the leader's data center, the new shards in which each broker campaigns first. */
+  private final Map<String, Map<Integer, Integer>> successorCountsByDatacenter = new HashMap<>();
+
   private int totalVoterCount;
 
   ShardPlacement(List<ShardInfo> shards) {
@@ -131,7 +135,26 @@ public final class ShardPlacement {
       countVoter(voter.getBrokerId());
     }
     countLeader(voters.getFirst().getBrokerId());
+    orderSuccessors(voters);
     return voters.stream().map(voter -> toMemberId(voter.identity())).toList();
+  }
+
+  /**
+   * Voters campaign in their order. Those that fail together with the leader come last, and the
+   * shards that lose their leaders in one outage get different new ones.
+   */
+  private void orderSuccessors(List<Member> voters) {
+    String datacenter = voters.getFirst().info().getDatacenter();
+    Map<Integer, Integer> countsByBroker =
+        successorCountsByDatacenter.computeIfAbsent(datacenter, _ -> new HashMap<>());
+    List<Member> successors = voters.subList(1, voters.size());
+    successors.sort(
+        Comparator.<Member, Boolean>comparing(
+                voter -> voter.info().getDatacenter().equals(datacenter))
+            .thenComparingInt(voter -> countsByBroker.getOrDefault(voter.getBrokerId(), 0)));
+    successors.stream()
+        .findFirst()
+        .ifPresent(voter -> countsByBroker.merge(voter.getBrokerId(), 1, Integer::sum));
   }
 
   private void countVoter(int brokerId) {
