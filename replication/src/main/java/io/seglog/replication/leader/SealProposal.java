@@ -32,8 +32,13 @@ import org.slf4j.LoggerFactory;
 final class SealProposal {
   private static final Logger LOG = LoggerFactory.getLogger(SealProposal.class);
 
-  /** At 2 s for each command, a shard that is silent for longer is down, and not only slow. */
-  private static final int MAX_URGENT_RETRY_COUNT = 4;
+  /**
+   * Covers an election and its backlog. A repeated command would wait behind that backlog again.
+   */
+  private static final long RECOVERY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  /** A shard that is silent for longer is down, and not only slow. */
+  private static final int MAX_URGENT_RETRY_COUNT = 2;
 
   private final LeaderContext context;
   private final LedRange range;
@@ -125,12 +130,17 @@ final class SealProposal {
     }
   }
 
+  private boolean isUrgentRecovery() {
+    return context.followers().isRecoveryUrgent(segmentId);
+  }
+
   private void proposeSeal() {
     SealAndOpen command = range.planNextState(!empty).setSeal(seal).build();
     context
         .shard()
         .sealAndOpen(
             command,
+            isUrgentRecovery() ? RECOVERY_TIMEOUT_NANOS : ShardCalls.TIMEOUT_NANOS,
             result -> {
               window.onCommandCompleted();
               onResult(command, result);
@@ -192,8 +202,7 @@ final class SealProposal {
     } else {
       // The waiting clients are refused. One that returns makes the retry urgent again, but those
       // of a recovery go on to wait at the other follower.
-      urgent =
-          retryCount < MAX_URGENT_RETRY_COUNT && context.followers().isRecoveryUrgent(segmentId);
+      urgent = retryCount < MAX_URGENT_RETRY_COUNT && isUrgentRecovery();
       mayBeSuperseded = !urgent && failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
       context.scheduleRetry(retryCount++, () -> retryCommand(failure));
       range.refuseRequests(failure);

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * no effect.
  */
 final class ShardCalls {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final MetadataService metadata;
   private final PeerContext context;
@@ -65,9 +65,14 @@ final class ShardCalls {
   }
 
   void sealAndOpen(SealAndOpen command, Consumer<Result<RangeState>> callback) {
+    sealAndOpen(command, TIMEOUT_NANOS, callback);
+  }
+
+  void sealAndOpen(SealAndOpen command, long timeoutNanos, Consumer<Result<RangeState>> callback) {
     submitOperation(
         RangeId.fromKey(command.getRange()),
         Operation.newBuilder().setSealAndOpen(command),
+        timeoutNanos,
         callback);
   }
 
@@ -80,10 +85,18 @@ final class ShardCalls {
 
   private void submitOperation(
       RangeId rangeId, Operation.Builder operation, Consumer<Result<RangeState>> callback) {
+    submitOperation(rangeId, operation, TIMEOUT_NANOS, callback);
+  }
+
+  private void submitOperation(
+      RangeId rangeId,
+      Operation.Builder operation,
+      long timeoutNanos,
+      Consumer<Result<RangeState>> callback) {
     boolean hasSeal = operation.getSealAndOpen().hasSeal();
     metadata.submitOperation(
         operation.build(),
-        TIMEOUT_NANOS,
+        timeoutNanos,
         getActivity(rangeId)
             .availability
             .trackOperation(result -> callback.accept(convertResult(result, hasSeal))));
