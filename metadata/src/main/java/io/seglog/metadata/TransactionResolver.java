@@ -17,7 +17,8 @@ public interface TransactionResolver {
   /**
    * Reads the outcome from the transactional id's register, linearizably. If the transaction is
    * open and {@code ageMillis} exceeds its timeout, this fences the producer and reports the abort.
-   * A number that has not been issued yet is reported as aborted.
+   * A number that has not been issued yet is reported as aborted. So is a {@code number_is_minimum}
+   * that can stand for an uncommitted number, whose producer this fences if it is open.
    *
    * <p>{@code callback} runs exactly once, never inline, and within a few seconds. Every failure is
    * temporary.

@@ -1,5 +1,6 @@
 package io.seglog.transactions;
 
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -137,7 +138,7 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     if (ownership.isFailure() || connectionNumber != number) {
       return keepState(ownership.map(_ -> new NumberCheck(false, number)));
     }
-    TransactionalIdRecord.Builder next = record.toBuilder().setBegunNumber(number);
+    TransactionalIdRecord.Builder next = record.toBuilder().setBegunNumber(number).setMaxBegunNumber(number);
     if (group != null && !next.getGroupHashesList().contains(TopicNames.hashName(group))) {
       if (next.getGroupHashesCount() == MAX_GROUP_COUNT) {
         return keepState(
@@ -209,6 +210,29 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
 
   boolean isTimedOut(long number, long ageMillis) {
     return number == getCurrentNumber() && ageMillis >= record.getTimeoutMillis();
+  }
+
+  /** Returns whether the batches of {@code transaction} can belong to several numbers. */
+  boolean isAmbiguous(TransactionKey transaction) {
+    return transaction.getNumberIsMinimum() && record.getMaxBegunNumber() > transaction.getNumber();
+  }
+
+  /** Aborts the open number if {@code transaction} may be it, because a range hides that. */
+  IdState abortIfAmbiguous(TransactionKey transaction) {
+    return isAmbiguous(transaction) && isCurrentBegun() ? withRecord(fenceOwner(true)) : this;
+  }
+
+  /** Reports a commit only if all numbers that an ambiguous transaction can have are committed. */
+  TransactionOutcome computeAmbiguousOutcome(TransactionKey transaction) {
+    long lastNumber = record.getMaxBegunNumber();
+    return transaction.getNumber() >= record.getUnpagedNumber()
+            && lastNumber < getCurrentNumber()
+            && record.getAbortsList().stream()
+                .noneMatch(interval ->
+                    interval.getFirstNumber() <= lastNumber
+                        && getEnd(interval) > transaction.getNumber())
+        ? TransactionOutcome.TRANSACTION_COMMITTED
+        : TransactionOutcome.TRANSACTION_ABORTED;
   }
 
   /** Aborts the open transaction. Only a producer without an expected epoch can take the id. */

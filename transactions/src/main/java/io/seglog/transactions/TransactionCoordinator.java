@@ -233,7 +233,7 @@ public final class TransactionCoordinator {
     Optional<TransactionOutcome> cached =
         ids.findCachedState(transaction.getProducerId())
             .flatMap(state -> state.findOutcome(number));
-    if (cached.isPresent()) {
+    if (cached.isPresent() && !transaction.getNumberIsMinimum()) {
       callback.accept(Result.ofValue(cached.get()));
       return;
     }
@@ -241,7 +241,12 @@ public final class TransactionCoordinator {
     ids.readIssuer(
         transaction.getProducerId(),
         result -> {
-          if (result.isSuccess() && result.getValue().isTimedOut(number, ageMillis)) {
+          if (result.isSuccess() && result.getValue().isAmbiguous(transaction)) {
+            ids.changeState(
+                result.getValue().transactionalId(),
+                state -> state.abortIfAmbiguous(transaction),
+                report);
+          } else if (result.isSuccess() && result.getValue().isTimedOut(number, ageMillis)) {
             timeoutCount.increment();
             ids.changeState(
                 result.getValue().transactionalId(),
@@ -263,6 +268,8 @@ public final class TransactionCoordinator {
       callback.accept(Result.ofFailure(issuer.getFailure()));
     } else if (issuer.isFailure() || !issuer.getValue().hasIssued(transaction.getProducerId())) {
       callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_UNKNOWN));
+    } else if (issuer.getValue().isAmbiguous(transaction)) {
+      callback.accept(Result.ofValue(issuer.getValue().computeAmbiguousOutcome(transaction)));
     } else if (number == issuer.getValue().getCurrentNumber()) {
       callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_OPEN));
     } else if (number > issuer.getValue().getCurrentNumber()) {

@@ -1,5 +1,6 @@
 package io.seglog.metadata.recovery;
 
+import java.util.OptionalLong;
 import io.seglog.metadata.state.SealedTransactions;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.RangeId;
@@ -23,8 +24,9 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
    *
    * @param skippedOffsetCount the distance from the end of the preceding segment
    * @param brokerId a broker with a complete replica; absent if it is compacted or unreadable
+   * @param gapOffset where the last skipped or unreadable offsets before the segment start
    */
-  public record Scan(SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId) {}
+  public record Scan(SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId, OptionalLong gapOffset) {}
 
   /** Returns the state at the segment's base offset, or null if the segment cannot be scanned. */
   public @Nullable ProducerCheckpoint prepareScan(Scan scan) {
@@ -34,11 +36,11 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
       record.clearProducerState();
     }
     if (scan.skippedOffsetCount() > 0) {
-      updateTransactions(SealedTransactions::applyGap);
+      updateTransactions(record, SealedTransactions::applyGap);
     }
     if (scan.brokerId().isEmpty()) {
       // It may hold the range's first transactional batch.
-      updateTransactions(transactions -> transactions.skipSegment(segment));
+      updateTransactions(record, transactions -> transactions.skipSegment(segment));
       return null;
     }
     var start =
@@ -55,7 +57,7 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
   /** Adopts {@code end}, the state after the scanned segment. */
   public void applyScan(Scan scan, ProducerCheckpoint end) {
     record.setProducerState(end.getProducerState());
-    if (end.hasTransactions()) {
+    if (end.getTransactions().getEndOffset() > 0) {
       record.setTransactions(
           SealedTransactions.fromRecord(record.getTransactions())
               .applySeal(
@@ -65,7 +67,7 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
     }
   }
 
-  private void updateTransactions(UnaryOperator<SealedTransactions> change) {
+  static void updateTransactions(RangeRecord.Builder record, UnaryOperator<SealedTransactions> change) {
     SealedTransactions changed =
         change.apply(SealedTransactions.fromRecord(record.getTransactions()));
     if (changed.isPresent()) {

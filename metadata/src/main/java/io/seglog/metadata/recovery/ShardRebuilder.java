@@ -1,5 +1,7 @@
 package io.seglog.metadata.recovery;
 
+import io.seglog.metadata.state.SealedTransactions;
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.operation.Operations;
@@ -66,6 +68,7 @@ public final class ShardRebuilder {
   private final Map<TopicId, Integer> foundRangeCounts = new TreeMap<>();
   private final Map<Topic, List<RangeRecord.Builder>> rangesByTopic = new LinkedHashMap<>();
   private final List<ProducerReplay> replays = new ArrayList<>();
+  private final List<RangeRecord.Builder> recordsEndingInGap = new ArrayList<>();
 
   public ShardRebuilder(RecoverySource source, ShardInventory inventory, Inputs inputs) {
     this.inventory = inventory;
@@ -113,6 +116,8 @@ public final class ShardRebuilder {
   }
 
   public List<ByteString> encodeSnapshot() {
+    recordsEndingInGap.forEach(
+        record -> ProducerReplay.updateTransactions(record, SealedTransactions::applyGap));
     rangesByTopic.forEach(recovered::replaceRanges);
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
   }
@@ -226,19 +231,27 @@ public final class ShardRebuilder {
       RangeId rangeId, RangeRecord.Builder record, RangeEvidence evidence, Chain chain) {
     long nextOffset = evidence.getSource().endOffset();
     var segments = new ArrayList<ProducerReplay.Scan>();
+    OptionalLong gapOffset = OptionalLong.empty();
     for (SegmentInfo segment : chain.sealed()) {
       if (segment.getEndOffset() > Math.max(nextOffset, segment.getBaseOffset())) {
         OptionalInt brokerId =
             segment.getEpoch() >= 0 && lists.isReadable(segment)
                 ? OptionalInt.of(lists.findHolder(segment).orElseThrow().getBrokerId())
                 : OptionalInt.empty();
+        // A transaction with its BEGIN in a compacted segment has a marker, which names its number.
+        if (segment.getBaseOffset() > nextOffset || (brokerId.isEmpty() && segment.getEpoch() >= 0)) {
+          gapOffset = OptionalLong.of(nextOffset);
+        }
         segments.add(
-            new ProducerReplay.Scan(segment, segment.getBaseOffset() - nextOffset, brokerId));
+            new ProducerReplay.Scan(segment, segment.getBaseOffset() - nextOffset, brokerId, gapOffset));
         nextOffset = segment.getEndOffset();
       }
     }
     if (!segments.isEmpty()) {
       replays.add(new ProducerReplay(rangeId, record, segments));
+    }
+    if (chain.endOffset() > nextOffset) {
+      recordsEndingInGap.add(record);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.seglog.metadata.state;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.RangeTransactions;
@@ -78,8 +80,11 @@ public final class SealedTransactions {
             .setEndOffset(Math.max(record.getEndOffset(), sealed.getEndOffset()))
             .setSealedAbortEndOffset(abortEndOffset)
             .clearAborts()
-            .addAllAborts(record.getAbortsList())
-            .addAllAborts(sealed.getAbortsList())
+            // An abort that ends at a gap can precede those of earlier segments.
+            .addAllAborts(
+                Stream.concat(record.getAbortsList().stream(), sealed.getAbortsList().stream())
+                    .sorted(Comparator.comparingLong(AbortedInterval::getMarkerOffset))
+                    .toList())
             .build());
   }
 

@@ -44,7 +44,7 @@ final class OpenTransaction {
                     .setNumber(transaction.getNumber()))
             .build();
     dueTick = context.getTick() + delayTicks;
-    resolver.registerParticipant(participant);
+    requestNotice();
   }
 
   Transaction getTransaction() {
@@ -79,7 +79,7 @@ final class OpenTransaction {
     if (context.getTick() >= dueTick && runningReadCount == 0 && !isDecided()) {
       delayTicks = Math.min(2 * delayTicks, MAX_DELAY_TICKS);
       dueTick = context.getTick() + delayTicks;
-      resolver.registerParticipant(participant);
+      requestNotice();
       readOutcome(() -> {});
     }
   }
@@ -105,7 +105,7 @@ final class OpenTransaction {
     }
     runningReadCount++;
     resolver.resolveOutcome(
-        participant.getTransaction(),
+        participant.getTransaction().toBuilder().setNumberIsMinimum(transaction.isNumberMinimum()).build(),
         transaction.getAgeMillis(context.getSeconds()),
         result -> {
           runningReadCount--;
@@ -114,5 +114,12 @@ final class OpenTransaction {
           }
           callback.run();
         });
+  }
+
+  /** A notice has the outcome of exactly the registered number. */
+  private void requestNotice() {
+    if (!transaction.isNumberMinimum()) {
+      resolver.registerParticipant(participant);
+    }
   }
 }

@@ -15,6 +15,7 @@ public final class Transaction {
   int openSeconds;
   int endSeconds;
   boolean precedesGap;
+  boolean numberIsMinimum;
 
   /** The first offset of the last lost batches that a scan has passed since it opened, or -1. */
   long gapOffset = -1;
@@ -58,6 +59,11 @@ public final class Transaction {
   /** Returns whether the range may have lost batches, and with them a marker, since it opened. */
   public boolean precedesGap() {
     return precedesGap;
+  }
+
+  /** Returns whether a shard recovery has scanned its batches, and may have missed its BEGIN. */
+  public boolean isNumberMinimum() {
+    return numberIsMinimum;
   }
 
   /** Takes the age of an earlier copy, because the age in a seal does not advance. */

@@ -54,6 +54,7 @@ public final class TransactionTable {
   private final long sealedAbortEndOffset;
   private long endOffset;
   private boolean hasGap;
+  private boolean followsUnscannedBatches;
 
   // These summarize what discardEndedTransactions has removed.
   private long discardedFirstOffset = Long.MAX_VALUE;
@@ -135,10 +136,12 @@ public final class TransactionTable {
     }
     if (transaction == null || !transaction.isOpen()) {
       transaction = openTransaction(batch, nowSeconds);
+      transaction.numberIsMinimum = followsUnscannedBatches && !isBegin;
       if (hasGap && !isBegin) {
         transaction.ambiguousOffset = batch.getBaseOffset();
       }
     }
+    transaction.numberIsMinimum |= followsUnscannedBatches && transaction.precedesGap;
     if (control != null && control.number() != transaction.number) {
       // A version 1 transaction has lost its marker together with the next BEGIN.
       abortBatchesBeforeGap(transaction);
@@ -160,6 +163,19 @@ public final class TransactionTable {
     for (Transaction open : listOpenTransactions()) {
       open.gapOffset = offset;
       open.ambiguousOffset = Math.min(open.ambiguousOffset, offset);
+    }
+  }
+
+  /**
+   * Records that a shard recovery has skipped batches from {@code gapOffset} on, before this
+   * table's start. They may include any marker or {@code BEGIN}.
+   */
+  public void recordUnscannedBatches(long gapOffset) {
+    followsUnscannedBatches = true;
+    for (Transaction open : listOpenTransactions()) {
+      if (open.firstOffset < gapOffset) {
+        open.gapOffset = gapOffset;
+      }
     }
   }
 
@@ -223,6 +239,7 @@ public final class TransactionTable {
                 .setProducerEpoch(transaction.producerEpoch)
                 .setFirstOffset(transaction.firstOffset)
                 .setPrecedesGap(transaction.precedesGap)
+                .setNumberIsMinimum(transaction.numberIsMinimum)
                 .build());
       } else if (!isExpired(transaction, nowSeconds)) {
         closedEntries.addEntries(entry.setAgeSeconds(nowSeconds - transaction.endSeconds));
@@ -271,6 +288,7 @@ public final class TransactionTable {
             firstOffset,
             nowSeconds - entry.getAgeSeconds());
     transaction.precedesGap = entry.getPrecedesGap();
+    transaction.numberIsMinimum = entry.getNumberIsMinimum();
     latestByProducer.put(transaction.producerId, transaction);
     return transaction;
   }

@@ -190,9 +190,11 @@ public final class ShardInventoryService {
                 .setSealedEndOffset(start.getEndOffset())
                 .build(),
             ticker.getSeconds());
-    if (start.hasTransactions()) {
-      table.setTransactions(new TransactionTable(start.getTransactions(), ticker.getSeconds()));
+    var transactions = new TransactionTable(start.getTransactions(), ticker.getSeconds());
+    if (call.getRequest().hasGapOffset()) {
+      transactions.recordUnscannedBatches(call.getRequest().getGapOffset());
     }
+    table.setTransactions(transactions);
     recoveries.scans.submitScan(
         new ProducerScans.Scan(
             replica,

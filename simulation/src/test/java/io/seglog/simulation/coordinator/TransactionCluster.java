@@ -139,8 +139,12 @@ final class TransactionCluster {
 
   /** Waits until the last stable offset is the end, and returns the committed values. */
   List<String> readCommittedValues(String topic) {
+    return readCommittedValues(topic, 0);
+  }
+
+  List<String> readCommittedValues(String topic, long startOffset) {
     var values = new ArrayList<String>();
-    long offset = 0;
+    long offset = startOffset;
     while (true) {
       long fetchOffset = offset;
       FetchResponseData.PartitionData partition =

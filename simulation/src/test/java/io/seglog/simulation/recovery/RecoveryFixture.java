@@ -234,25 +234,8 @@ final class RecoveryFixture {
                 .toList());
   }
 
-  /**
-   * Restarts {@code brokers} with their data replicas, but with a journal of zeros and no snapshot.
-   */
   void destroyRaftFiles(List<SimulatedBroker> brokers) {
-    brokers.forEach(broker -> broker.getMachine().killProcess());
-    for (SimulatedBroker broker : brokers) {
-      SimulatedDisk disk = broker.getMachine().getDisk();
-      try (DiskFile journal = disk.openFile("raft/journal")) {
-        journal.write(ByteBuffer.allocate((int) journal.getSizeBytes()), 0);
-        for (String path : disk.listFiles()) {
-          if (path.startsWith("raft/snapshot-")) {
-            disk.deleteFile(path);
-          }
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      broker.startIfStopped();
-    }
+    RaftFileLoss.destroyRaftFiles(brokers);
   }
 
   Result<OperationResult> submitOperation(Operation.Builder operation) {

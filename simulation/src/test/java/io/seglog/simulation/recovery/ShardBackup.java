@@ -1,5 +1,7 @@
 package io.seglog.simulation.recovery;
 
+import io.seglog.runtime.simulated.Simulator;
+import io.seglog.client.admin.AdminCore;
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.ShardBackups;
@@ -13,29 +15,31 @@ import io.seglog.protocol.message.UploadShardBackupResponse;
 import java.time.Duration;
 
 /** The backup of a simulated shard, with the requests that {@code seglog shard} sends for it. */
-record ShardBackup(RecoveryFixture fixture, ShardBackupHeader header, ByteString state) {
+public record ShardBackup(Simulator simulator, AdminCore admin, ShardBackupHeader header, ByteString state) {
   private static final int MAX_POLL_COUNT = 200;
 
-  static ShardBackup readBackup(RecoveryFixture fixture, int nameHash) {
+  public static ShardBackup readBackup(Simulator simulator, AdminCore admin, int nameHash) {
     var request =
         ReadShardBackupRequest.newBuilder()
             .setNameHash(nameHash)
-            .setBackupId(fixture.client.getEnvironment().random().nextLong());
+            .setBackupId(simulator.getNanoTime());
     ByteString state = ByteString.EMPTY;
     ShardBackupChunk chunk;
     do {
-      chunk =
-          fixture.requireSuccess(
-              callback -> fixture.admin.readShardBackup(request.build(), callback));
+      chunk = simulator.<Result<ShardBackupChunk>>awaitResult(callback -> admin.readShardBackup(request.build(), callback)).getValue();
       state = state.concat(chunk.getData());
       request.setBrokerId(chunk.getBrokerId()).setOffset(state.size());
     } while (state.size() < chunk.getHeader().getSizeBytes());
-    return new ShardBackup(fixture, chunk.getHeader(), state);
+    return new ShardBackup(simulator, admin, chunk.getHeader(), state);
+  }
+
+  ShardBackup withContents(ShardBackupHeader otherHeader, ByteString otherState) {
+    return new ShardBackup(simulator, admin, otherHeader, otherState);
   }
 
   Result<RecoverShardResponse> requestRecovery(ShardInfo shard) {
-    return fixture.simulator.awaitResult(callback ->
-        fixture.admin.recoverShard(shard.getShardId(), shard.getGeneration(), header, callback));
+    return simulator.awaitResult(callback ->
+        admin.recoverShard(shard.getShardId(), shard.getGeneration(), header, callback));
   }
 
   Result<UploadShardBackupResponse> uploadState(int brokerId) {
@@ -52,15 +56,15 @@ record ShardBackup(RecoveryFixture fixture, ShardBackupHeader header, ByteString
                       offset, Math.min(state.size(), offset + ShardBackups.CHUNK_SIZE_BYTES)))
               .build();
       result =
-          fixture.simulator.awaitResult(
-              callback -> fixture.admin.uploadShardBackup(chunk, callback));
+          simulator.awaitResult(
+              callback -> admin.uploadShardBackup(chunk, callback));
       offset = result.isSuccess() ? result.getValue().getNextOffset() : 0;
     } while (offset > 0 && offset < state.size());
     return result;
   }
 
   /** Polls until the next generation of {@code shard} runs, and also after a refusal. */
-  ShardGeneration recoverShard(ShardInfo shard) {
+  public ShardGeneration recoverShard(ShardInfo shard) {
     for (int pollCount = 0; ; pollCount++) {
       Result<RecoverShardResponse> result = requestRecovery(shard);
       if (RecoveryFixture.isComplete(result)) {
@@ -72,7 +76,7 @@ record ShardBackup(RecoveryFixture fixture, ShardBackupHeader header, ByteString
       if (result.isSuccess() && result.getValue().hasUploadBrokerId()) {
         var _ = uploadState(result.getValue().getUploadBrokerId());
       }
-      fixture.simulator.runFor(Duration.ofMillis(250));
+      simulator.runFor(Duration.ofMillis(250));
     }
   }
 }

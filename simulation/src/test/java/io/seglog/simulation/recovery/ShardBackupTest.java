@@ -61,7 +61,7 @@ class ShardBackupTest {
             "min.cleanable.dirty.ratio",
             "0"));
     appendKeyedRecords(fixture);
-    ShardBackup backup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     changeCluster(fixture);
     Set<Position> readable = fixture.verifyRecords(Set.of()).keySet();
     var expected = new HashSet<>(readable);
@@ -102,7 +102,7 @@ class ShardBackupTest {
   @Test
   void usesNewerOfBackupAndSurvivor() {
     RecoveryFixture fixture = createFixture(7);
-    ShardBackup oldBackup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup oldBackup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     fixture.createTopic("after-backup", 1, Map.of());
     fixture.runSeconds(1);
     ShardInfo shard = fixture.getShard();
@@ -114,7 +114,7 @@ class ShardBackupTest {
     List<SimulatedBroker> majority = fixture.listMajority();
     fixture.isolateMinority();
     fixture.createTopic("after-survivor", 1, Map.of());
-    ShardBackup newBackup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup newBackup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     fixture.destroyRaftFiles(majority);
     fixture.simulator.getNetwork().healPartitions();
 
@@ -130,7 +130,7 @@ class ShardBackupTest {
   @Test
   void recoversTwiceFromOneBackup() {
     RecoveryFixture fixture = createFixture(3);
-    ShardBackup backup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     for (int generation = 1; generation <= 2; generation++) {
       fixture.appendRecords(TOPIC, 2, 20);
       ShardInfo shard = fixture.getShard();
@@ -149,7 +149,7 @@ class ShardBackupTest {
   void leavesGapAfterReplacementOfDisksThatBackupDoesNotName() {
     var fixture = new RecoveryFixture(SEED, 7);
     fixture.createTopic(TOPIC, 24, Map.of());
-    ShardBackup backup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     fixture.appendRecords(TOPIC, 24, 1);
     ShardInfo shard = fixture.getShard();
     List<SimulatedBroker> voters = fixture.listVoters();
@@ -172,7 +172,7 @@ class ShardBackupTest {
   @Test
   void refusesForeignOrDamagedBackupAndDeletesNothing() {
     RecoveryFixture fixture = createFixture(3);
-    ShardBackup backup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     fixture.appendRecords(TOPIC, 2, 20);
     ShardInfo shard = fixture.getShard();
     fixture.destroyRaftFiles(fixture.listVoters());
@@ -186,16 +186,15 @@ class ShardBackupTest {
             header.toBuilder().setShardId(3).setFirstHash(1).build(), "is of shard 3")
         .forEach((foreign, text) ->
             assertRefusal(
-                new ShardBackup(fixture, foreign, backup.state()).requestRecovery(shard), text));
+                backup.withContents( foreign, backup.state()).requestRecovery(shard), text));
     int brokerId = backup.requestRecovery(shard).getValue().getUploadBrokerId();
-    assertRefusal(new ShardBackup(fixture, header, garbage).uploadState(brokerId), "is damaged");
+    assertRefusal(backup.withContents( header, garbage).uploadState(brokerId), "is damaged");
     assertRefusal(
-        new ShardBackup(fixture, header.toBuilder().setSizeBytes(1).build(), backup.state())
+        backup.withContents( header.toBuilder().setSizeBytes(1).build(), backup.state())
             .uploadState(brokerId),
         "size_bytes=1");
     var undecodable =
-        new ShardBackup(
-            fixture,
+        backup.withContents(
             header.toBuilder().setChecksum(ShardBackups.computeChecksum(garbage)).build(),
             garbage);
     assertThat(undecodable.uploadState(brokerId)).matches(Result::isSuccess);
@@ -221,7 +220,7 @@ class ShardBackupTest {
             callback -> fixture.admin.readShardBackup(request.build(), callback));
     assertThat(first.getData().size()).isLessThan(first.getHeader().getSizeBytes());
 
-    ShardBackup backup = ShardBackup.readBackup(fixture, 0);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
 
     assertThat(ShardBackups.computeChecksum(backup.state()))
         .isEqualTo(backup.header().getChecksum());

@@ -1,0 +1,196 @@
+package io.seglog.simulation.coordinator;
+
+import static io.seglog.simulation.coordinator.WireProducer.startProducer;
+import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.client.admin.TopicDescription;
+import io.seglog.client.common.TopicRange;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.runtime.config.Settings;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.coordinator.WireProducer.Protocol;
+import io.seglog.simulation.recovery.RaftFileLoss;
+import io.seglog.simulation.recovery.ShardBackup;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions across the recovery of shards from backups that predate their outcomes. */
+class TransactionRecoveryTest {
+  private static final String TOPIC = "events";
+
+  /** The three shards share no voter. */
+  private final TransactionCluster cluster =
+      new TransactionCluster(Long.getLong("simulation.seed", 1), 15, Settings.DEFAULTS);
+
+  /** Each batch with records gets a segment of its own. */
+  private final int topicShardId =
+      this.<TopicInfo>requireSuccess(done ->
+              cluster.shards.admin.createTopic(TOPIC, 1, Map.of("segment.bytes", "1"), done))
+          .getShardId();
+
+  @ParameterizedTest(name = "isEarlierOpenInBackup={0}")
+  @ValueSource(booleans = {false, true})
+  void givesNoEarlierOutcomeToVersion1TransactionWhoseBeginIsTrimmed(
+      boolean isEarlierOpenInBackup) {
+    ShardBackup backup = readBackup(topicShardId);
+    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
+    sendValues(producer, "committed", "committed");
+    if (isEarlierOpenInBackup) {
+      backup = readBackup(topicShardId);
+    }
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    sendValues(producer, "trimmed", "undecided");
+    long startOffset = trimToLastSegment();
+
+    recoverShards(backup);
+
+    assertThat(cluster.readCommittedValues(TOPIC, startOffset)).isEmpty();
+    assertThat(producer.endTransaction(true)).as("commit of hidden records").isNotEqualTo(NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_1", "VERSION_2"})
+  void commitsTransactionWithKnownNumberWhoseStartIsTrimmed(Protocol protocol) {
+    ShardBackup backup = readBackup(topicShardId);
+    WireProducer producer = startProducer(cluster, "id", protocol);
+    if (protocol == Protocol.VERSION_2) {
+      sendValues(producer, "aborted");
+      assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    }
+    sendValues(producer, "trimmed", "committed");
+    long startOffset = trimToLastSegment();
+
+    recoverShards(backup);
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.readCommittedValues(TOPIC, startOffset)).containsExactly("committed");
+  }
+
+  @Test
+  void refusesVersion1BatchAfterGapThatEndsRange() {
+    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
+    ShardBackup backup = readBackup(topicShardId);
+    sendValues(producer, "first", "second");
+    ShardInfo shard = getShard(topicShardId);
+    List<SimulatedBroker> voters = listVoters(shard).toList();
+    voters.forEach(SimulatedBroker::wipeDisk);
+    cluster.shards.runSeconds(15);
+
+    assertThat(backup.recoverShard(shard).getLeavesGaps()).isTrue();
+
+    // The lost disks may hold the marker of that transaction, and the BEGIN of another.
+    assertThat(producer.produceValue(TOPIC, "unnumbered")).isNotEqualTo(NONE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_1", "VERSION_2"})
+  void keepsOutcomesAfterRecoveryOfTwoAcceptors(Protocol protocol) {
+    WireProducer committed = startProducer(cluster, "committed", protocol);
+    WireProducer aborted = startProducer(cluster, "aborted", protocol);
+    WireProducer fenced = startProducer(cluster, "fenced", protocol);
+    TransactionKey committedKey = committed.getFirstTransaction();
+    TransactionKey abortedKey = aborted.getFirstTransaction();
+    sendValues(committed, "committed");
+    assertThat(committed.sendOffset(TOPIC, 7)).isEqualTo(NONE);
+    sendValues(aborted, "aborted");
+    assertThat(aborted.sendOffset(TOPIC, 9)).isEqualTo(NONE);
+    sendValues(fenced, "fenced");
+    ShardBackup first = readBackup(topicShardId);
+    ShardBackup second = readBackup((topicShardId + 1) % 3);
+    assertThat(committed.endTransaction(true)).isEqualTo(NONE);
+    assertThat(aborted.endTransaction(false)).isEqualTo(NONE);
+    WireProducer successor = startProducer(cluster, "fenced", protocol);
+    sendValues(successor, "open");
+    cluster.shards.runSeconds(2);
+
+    recoverShards(first, second);
+
+    assertThat(cluster.resolveOutcome(committedKey))
+        .isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED);
+    assertThat(cluster.resolveOutcome(abortedKey))
+        .isEqualTo(TransactionOutcome.TRANSACTION_ABORTED);
+    assertThat(fenced.endTransaction(true)).isNotEqualTo(NONE);
+    assertThat(successor.endTransaction(true)).isEqualTo(NONE);
+    sendValues(committed, "later");
+    assertThat(committed.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.readCommittedValues(TOPIC)).containsExactly("committed", "open", "later");
+    assertThat(cluster.fetchOffset(TOPIC, true)).contains(7L);
+  }
+
+  @Test
+  void restoresNoTransactionalIdFromBackupsOfAllAcceptors() {
+    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_2);
+    sendValues(producer, "aborted");
+    ShardBackup[] backups = {readBackup(0), readBackup(1), readBackup(2)};
+    WireProducer zombie = producer.copyIdentity("id", Protocol.VERSION_2);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    cluster.shards.runSeconds(2);
+
+    recoverShards(backups);
+
+    assertThat(cluster.readRecord("id")).isEmpty();
+    assertThat(zombie.endTransaction(true)).isNotEqualTo(NONE);
+    assertThat(cluster.readCommittedValues(TOPIC)).isEmpty();
+  }
+
+  private static void sendValues(WireProducer producer, String... values) {
+    for (String value : values) {
+      assertThat(producer.sendValue(TOPIC, value)).isEqualTo(NONE);
+    }
+  }
+
+  private ShardBackup readBackup(int shardId) {
+    return ShardBackup.readBackup(
+        cluster.simulator, cluster.shards.admin, getShard(shardId).getFirstHash());
+  }
+
+  private long trimToLastSegment() {
+    TopicDescription topic =
+        requireSuccess(done -> cluster.shards.admin.describeTopic(TOPIC, done));
+    List<SegmentInfo> segments = topic.ranges().getFirst().segments();
+    long startOffset = segments.getLast().getBaseOffset();
+    this.<Long>requireSuccess(
+        done -> cluster.shards.admin.trimRange(new TopicRange(TOPIC, 0), startOffset, done));
+    cluster.shards.runSeconds(5);
+    return startOffset;
+  }
+
+  /** Destroys the Raft files of all voters of the shards at once. */
+  private void recoverShards(ShardBackup... backups) {
+    RaftFileLoss.destroyRaftFiles(
+        Stream.of(backups)
+            .flatMap(backup -> listVoters(getShard(backup.header().getShardId())))
+            .distinct()
+            .toList());
+    cluster.shards.runSeconds(5);
+    for (ShardBackup backup : backups) {
+      backup.recoverShard(getShard(backup.header().getShardId()));
+    }
+    cluster.shards.awaitHealth();
+  }
+
+  private Stream<SimulatedBroker> listVoters(ShardInfo shard) {
+    return shard.getVoterIdsList().stream()
+        .map(brokerId -> cluster.shards.cluster.findBroker(brokerId).orElseThrow());
+  }
+
+  private ShardInfo getShard(int shardId) {
+    return cluster.shards.cluster.getShardMap().listShards().get(shardId);
+  }
+
+  private <T> T requireSuccess(Consumer<Consumer<Result<T>>> operation) {
+    return cluster.simulator.awaitResult(operation).getValue();
+  }
+}
