@@ -73,7 +73,9 @@ public final class Replication {
 
   /** Starts to serve the recoveries of shards, and to fence what their old generations wrote. */
   public void watchShardGenerations(ShardMap shardMap) {
-    var _ = new ShardInventoryService(recoveries, shardMap, this::fenceSegment);
+    var _ =
+        new ShardInventoryService(
+            recoveries, shardMap, this::fenceSegment, leaders::findRangeState);
   }
 
   /** Starts to serve coordinators, and to end the transactions of the led ranges. */

@@ -1,5 +1,7 @@
 package io.seglog.systemtests;
 
+import io.seglog.cli.launcher.ClusterOptions;
+import io.seglog.cli.launcher.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,13 +31,28 @@ public final class ClusterExtension extends TestCluster
     super(brokerCount, brokerSettings);
   }
 
+  private ClusterExtension(int brokerCount, ClusterOptions options) {
+    super(brokerCount, options);
+  }
+
   /** Returns a cluster with TLS and access rules, whose commands and client act as its admin. */
   public static ClusterExtension createSecured(int brokerCount) {
+    return createSecured(brokerCount, /* shardCount= */ 0);
+  }
+
+  /** A {@code shardCount} of 0 selects the default. */
+  public static ClusterExtension createSecured(int brokerCount, int shardCount) {
+    ClusterOptions defaults = ClusterOptions.createDefault(Ports.findFreeBasePort(2 * brokerCount));
     try {
       Path directory = Files.createTempDirectory("seglog-security");
       var cluster =
           new ClusterExtension(
-              brokerCount, new SecurityFiles(directory).createDirectory().getBrokerSettings());
+              brokerCount,
+              createOptions(
+                  shardCount,
+                  defaults.rackCount(),
+                  defaults.basePort(),
+                  new SecurityFiles(directory).createDirectory().getBrokerSettings()));
       try (Stream<Path> paths = Files.walk(directory)) {
         paths.forEach(path -> path.toFile().deleteOnExit());
       }

@@ -185,12 +185,16 @@ class TenantOnboardingTest {
   }
 
   @Test
-  void letsNoOperatorOfTheFileGrantItselfTopics() throws Exception {
+  void letsNoOperatorOfTheFileGrantItselfTopics(@TempDir Path directory) throws Exception {
     files.addUser("maintainer", "allow maintainer all cluster");
     Thread.sleep(PROPAGATION_LIMIT);
     String option = " --client-config " + files.writePasswordFile("maintainer", PASSWORD);
     for (String command :
-        List.of("access add allow maintainer read topic *", "user set intruder", "user list")) {
+        List.of(
+            "access add allow maintainer read topic *",
+            "user set intruder",
+            "user list",
+            "shard backup " + directory)) {
       assertThat(cluster.runCommand(command + option, PASSWORD).error()).contains("NOT_AUTHORIZED");
     }
     AclBinding binding = createBinding("maintainer", "team.", AclOperation.READ, ALLOW);

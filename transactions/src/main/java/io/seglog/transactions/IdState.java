@@ -1,6 +1,5 @@
 package io.seglog.transactions;
 
-import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -10,6 +9,7 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.PendingOffsets;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdRecord;
 import java.util.List;
@@ -138,7 +138,8 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     if (ownership.isFailure() || connectionNumber != number) {
       return keepState(ownership.map(_ -> new NumberCheck(false, number)));
     }
-    TransactionalIdRecord.Builder next = record.toBuilder().setBegunNumber(number).setMaxBegunNumber(number);
+    TransactionalIdRecord.Builder next =
+        record.toBuilder().setBegunNumber(number).setMaxBegunNumber(number);
     if (group != null && !next.getGroupHashesList().contains(TopicNames.hashName(group))) {
       if (next.getGroupHashesCount() == MAX_GROUP_COUNT) {
         return keepState(

@@ -15,6 +15,8 @@ final class ShardRecoveryReports {
       boolean sourceMayLag,
       List<Integer> missingBrokers,
       int topics,
+      int addedTopics,
+      List<String> addedTopicNames,
       int unnamedTopics,
       List<String> unnamedTopicNames,
       int addedRanges,
@@ -42,6 +44,8 @@ final class ShardRecoveryReports {
         report.getSourceMayLag(),
         report.getMissingBrokerIdsList(),
         report.getTopicCount(),
+        report.getAddedTopicCount(),
+        report.getAddedTopicNamesList(),
         report.getUnnamedTopicCount(),
         report.getUnnamedTopicNamesList(),
         report.getAddedRangeCount(),
@@ -61,7 +65,10 @@ final class ShardRecoveryReports {
             .formatted(report.id(), report.topics(), report.generation(), report.source()));
     lines.add(
         "The data replicas added %d topics, %d ranges and %d segments."
-            .formatted(report.unnamedTopics(), report.addedRanges(), report.addedSegments()));
+            .formatted(
+                report.addedTopics() + report.unnamedTopics(),
+                report.addedRanges(),
+                report.addedSegments()));
     lines.add("What may be lost:");
     report.possibleLosses().forEach(loss -> lines.add("  - " + loss));
     lines.add(
@@ -106,6 +113,12 @@ final class ShardRecoveryReports {
             + " or a second shard is recovered. Running brokers write their copy back. If most have"
             + " none, a starting broker admits only the administrators of access.conf until: seglog"
             + " access restore --accept-data-loss");
+    if (report.getAddedTopicCount() > 0) {
+      losses.add(
+          "The configs, the committed offsets and the last empty ranges of %d later topics: %s"
+              .formatted(
+                  report.getAddedTopicCount(), String.join(", ", report.getAddedTopicNamesList())));
+    }
     if (report.getUnnamedTopicCount() > 0) {
       losses.add(
           "The names and configs of %d topics, now called %s"

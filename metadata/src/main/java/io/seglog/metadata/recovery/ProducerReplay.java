@@ -1,6 +1,5 @@
 package io.seglog.metadata.recovery;
 
-import java.util.OptionalLong;
 import io.seglog.metadata.state.SealedTransactions;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.RangeId;
@@ -11,6 +10,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.shard.RangeRecord;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,8 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
    * @param brokerId a broker with a complete replica; absent if it is compacted or unreadable
    * @param gapOffset where the last skipped or unreadable offsets before the segment start
    */
-  public record Scan(SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId, OptionalLong gapOffset) {}
+  public record Scan(
+      SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId, OptionalLong gapOffset) {}
 
   /** Returns the state at the segment's base offset, or null if the segment cannot be scanned. */
   public @Nullable ProducerCheckpoint prepareScan(Scan scan) {
@@ -67,7 +68,8 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
     }
   }
 
-  static void updateTransactions(RangeRecord.Builder record, UnaryOperator<SealedTransactions> change) {
+  static void updateTransactions(
+      RangeRecord.Builder record, UnaryOperator<SealedTransactions> change) {
     SealedTransactions changed =
         change.apply(SealedTransactions.fromRecord(record.getTransactions()));
     if (changed.isPresent()) {

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ObservedTopicName;
 import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.StoredReplica;
 import io.seglog.protocol.message.StoredReplicaList;
@@ -27,6 +29,7 @@ public final class ShardInventory {
   private final NavigableMap<RangeId, List<Entry>> entriesByRange = new TreeMap<>();
   private final Map<Long, BrokerIdentity> examinedById = new LinkedHashMap<>();
 
+  private final Map<TopicId, ObservedTopicName> namesByTopic = new TreeMap<>();
   private final Set<BrokerIdentity> processes = new HashSet<>();
 
   /** Records that {@code broker} holds {@code entries}, which may be one of several pages. */
@@ -39,7 +42,15 @@ public final class ShardInventory {
       entriesByRange
           .computeIfAbsent(RangeId.fromKey(entry.getRange()), _ -> new ArrayList<>(3))
           .add(new Entry(storage, entry.getReplicas()));
+      if (entry.hasName()) {
+        namesByTopic.putIfAbsent(RangeId.fromKey(entry.getRange()).getTopicId(), entry.getName());
+      }
     }
+  }
+
+  /** Returns the names that running leaders and followers know. */
+  Map<TopicId, ObservedTopicName> getNamesByTopic() {
+    return namesByTopic;
   }
 
   boolean isExamined(BrokerIdentity storage) {

@@ -1,7 +1,5 @@
 package io.seglog.metadata.recovery;
 
-import io.seglog.metadata.state.SealedTransactions;
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.operation.Operations;
@@ -10,13 +8,12 @@ import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
 import io.seglog.metadata.state.RecoveredState.Chain;
 import io.seglog.metadata.state.ShardListener;
+import io.seglog.metadata.state.SealedTransactions;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
-import io.seglog.protocol.message.CreateTopic;
-import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.ShardInfo;
@@ -29,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -46,8 +44,6 @@ public final class ShardRebuilder {
 
   /** Two directories suffice to acknowledge a record. */
   private static final int MIN_COPY_COUNT = 2;
-
-  private static final int MAX_REPORTED_NAME_COUNT = 100;
 
   /**
    * The inputs beside the source and the inventory.
@@ -87,7 +83,8 @@ public final class ShardRebuilder {
         .filter(
             rangeId -> ShardIntervals.ownsHash(inputs.shard(), rangeId.getTopicId().getNameHash()))
         .forEach(rangeId -> foundRangeCounts.put(rangeId.getTopicId(), rangeId.index() + 1));
-    foundRangeCounts.keySet().forEach(this::addTopicIfUnknown);
+    new TopicAdopter(state, recovered, inputs.shard(), report)
+        .addUnknownTopics(foundRangeCounts.keySet(), inventory.getNamesByTopic());
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
     boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
     // No survivor can prove that it received the last commit, which may have opened a segment.
@@ -151,28 +148,6 @@ public final class ShardRebuilder {
             .reduce(RecoveredState.findMaxEpoch(state), Math::max);
     int generationCount = inputs.shard().getGeneration() - state.getGeneration().getNumber();
     return Math.addExact(maxEpoch, Math.multiplyExact(generationCount, EPOCH_MARGIN));
-  }
-
-  private void addTopicIfUnknown(TopicId topicId) {
-    var create = CreateTopic.newBuilder().setTopicId(topicId.toKey());
-    // The source also remembers the topics that were deleted recently.
-    if (state.isChangeDecided(Operation.newBuilder().setCreateTopic(create).build())) {
-      return;
-    }
-    // A lookup by name must reach this shard, so the name's hash has to lie in its interval.
-    String name =
-        Stream.iterate(0, number -> number + 1)
-            .map(number -> "recovered-" + topicId + (number == 0 ? "" : "-" + number))
-            .filter(candidate ->
-                Operations.isOwnedBy(Operations.createLookup(candidate), inputs.shard())
-                    && state.getTopics().findTopic(candidate) == null)
-            .findFirst()
-            .orElseThrow();
-    recovered.addTopic(name, topicId);
-    report.setUnnamedTopicCount(report.getUnnamedTopicCount() + 1);
-    if (report.getUnnamedTopicNamesCount() < MAX_REPORTED_NAME_COUNT) {
-      report.addUnnamedTopicNames(name);
-    }
   }
 
   private int countRanges(Topic topic) {
@@ -239,11 +214,13 @@ public final class ShardRebuilder {
                 ? OptionalInt.of(lists.findHolder(segment).orElseThrow().getBrokerId())
                 : OptionalInt.empty();
         // A transaction with its BEGIN in a compacted segment has a marker, which names its number.
-        if (segment.getBaseOffset() > nextOffset || (brokerId.isEmpty() && segment.getEpoch() >= 0)) {
+        if (segment.getBaseOffset() > nextOffset
+            || (brokerId.isEmpty() && segment.getEpoch() >= 0)) {
           gapOffset = OptionalLong.of(nextOffset);
         }
         segments.add(
-            new ProducerReplay.Scan(segment, segment.getBaseOffset() - nextOffset, brokerId, gapOffset));
+            new ProducerReplay.Scan(
+                segment, segment.getBaseOffset() - nextOffset, brokerId, gapOffset));
         nextOffset = segment.getEndOffset();
       }
     }

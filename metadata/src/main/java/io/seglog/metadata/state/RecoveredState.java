@@ -66,15 +66,22 @@ public final class RecoveredState {
   }
 
   /** Adds a topic without ranges that keeps all its records. */
-  public Topic addTopic(String name, TopicId topicId) {
+  public Topic addTopic(String name, TopicId topicId, int firstEpoch) {
     return state
         .getTopics()
         .addTopic(
             TopicRecord.newBuilder()
                 .setName(name)
                 .setTopicId(topicId.toKey())
+                .setFirstEpoch(firstEpoch)
                 .addConfigOverrides(ConfigEntry.newBuilder().setKey("retention.ms").setValue("-1"))
                 .addRequestedKeys("retention.ms"));
+  }
+
+  /** Removes a topic that is known to be deleted, with its committed offsets. */
+  public void removeTopic(Topic topic) {
+    state.getTopics().removeTopic(topic);
+    state.getOffsets().removeEntries(topic.getId());
   }
 
   /** Returns {@code source} with {@code chain}, in an epoch that no earlier generation used. */

@@ -1,12 +1,12 @@
 package io.seglog.metadata.state;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.SegmentInfo;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The transactions of a range at its sealed end, and the aborts of its sealed segments. Immutable.

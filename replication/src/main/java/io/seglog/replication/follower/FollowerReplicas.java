@@ -180,6 +180,12 @@ public final class FollowerReplicas {
     return replica != null && replica.isFollowing() ? replica.route : null;
   }
 
+  /** Returns the state with which a followed segment opened. */
+  public @Nullable RangeState findSegmentState(SegmentId segmentId) {
+    FollowerReplica replica = findReplica(segmentId);
+    return replica == null ? null : replica.decodeState();
+  }
+
   /** Returns the state with which a segment opened, if the failure of its leader is confirmed. */
   public @Nullable RangeState findFailedSegmentState(SegmentId segmentId) {
     FollowerReplica replica = findReplica(segmentId);

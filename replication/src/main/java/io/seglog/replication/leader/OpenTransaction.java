@@ -105,7 +105,9 @@ final class OpenTransaction {
     }
     runningReadCount++;
     resolver.resolveOutcome(
-        participant.getTransaction().toBuilder().setNumberIsMinimum(transaction.isNumberMinimum()).build(),
+        participant.getTransaction().toBuilder()
+            .setNumberIsMinimum(transaction.isNumberMinimum())
+            .build(),
         transaction.getAgeMillis(context.getSeconds()),
         result -> {
           runningReadCount--;

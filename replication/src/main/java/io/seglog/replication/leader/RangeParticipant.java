@@ -131,7 +131,10 @@ final class RangeParticipant {
   /** Ignores a transaction that is not open in the range, and the commit of an uncertain number. */
   void applyOutcome(TransactionKey key, TransactionOutcome outcome) {
     OpenTransaction open = openByProducer.get(key.getProducerId());
-    if (open != null && open.getTransaction().getNumber() == key.getNumber() && !(open.getTransaction().isNumberMinimum() && outcome == TransactionOutcome.TRANSACTION_COMMITTED)) {
+    if (open != null
+        && open.getTransaction().getNumber() == key.getNumber()
+        && !(open.getTransaction().isNumberMinimum()
+            && outcome == TransactionOutcome.TRANSACTION_COMMITTED)) {
       open.applyOutcome(outcome);
     }
   }

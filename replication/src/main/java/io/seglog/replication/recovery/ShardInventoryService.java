@@ -8,6 +8,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ObservedTopicName;
 import io.seglog.protocol.message.ProducerCheckpoint;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.ScanProducersRequest;
@@ -27,11 +28,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One data loop's part in the recovery of a shard. It keeps the old generation from writing. */
 public final class ShardInventoryService {
@@ -58,10 +62,15 @@ public final class ShardInventoryService {
   private final DataLoopContext loop;
   private final ShardMap shardMap;
   private final Consumer<SegmentId> fencer;
+  private final Function<RangeId, @Nullable RangeState> ledStateFinder;
   private final Map<Integer, OpenFence> openFencesByShard = new HashMap<>();
 
   public ShardInventoryService(
-      Recoveries recoveries, ShardMap shardMap, Consumer<SegmentId> fencer) {
+      Recoveries recoveries,
+      ShardMap shardMap,
+      Consumer<SegmentId> fencer,
+      Function<RangeId, @Nullable RangeState> ledStateFinder) {
+    this.ledStateFinder = ledStateFinder;
     this.recoveries = recoveries;
     this.shardMap = shardMap;
     this.fencer = fencer;
@@ -141,17 +150,35 @@ public final class ShardInventoryService {
         page.setHasMore(true);
         break;
       }
+      ShardInventoryPage.Entry.Builder pageEntry = page.addEntriesBuilder();
+      findTopicName(entry.getKey(), entry.getValue()).ifPresent(pageEntry::setName);
       var replicas = StoredReplicaList.newBuilder();
       for (StoredSegment replica : entry.getValue()) {
         fenceIfUnsealed(replica);
         replicas.addReplicas(describeReplica(replica));
       }
       replicaCount += replicas.getReplicasCount();
-      page.addEntriesBuilder()
-          .setRange(entry.getKey().toKey())
-          .setReplicas(replicas.build().toByteString());
+      pageEntry.setRange(entry.getKey().toKey()).setReplicas(replicas.build().toByteString());
     }
     recoveries.awaitDurability(result -> call.sendResult(result.map(_ -> page.build())));
+  }
+
+  /** No data directory stores a topic's name, but a leader or follower has it in memory. */
+  private Optional<ObservedTopicName> findTopicName(RangeId rangeId, List<StoredSegment> replicas) {
+    return Stream.concat(
+            Stream.ofNullable(ledStateFinder.apply(rangeId)),
+            replicas.stream()
+                .flatMap(replica ->
+                    Stream.ofNullable(
+                        recoveries.followers.findSegmentState(replica.getSegmentId()))))
+        .filter(state -> !state.getTopicName().isEmpty())
+        .findFirst()
+        .map(state ->
+            ObservedTopicName.newBuilder()
+                .setName(state.getTopicName())
+                .setEpoch(state.getEpoch())
+                .setTopicFirstEpoch(state.getTopicFirstEpoch())
+                .build());
   }
 
   private static StoredReplica.Builder describeReplica(StoredSegment replica) {

@@ -1,8 +1,7 @@
 package io.seglog.simulation.recovery;
 
-import io.seglog.runtime.simulated.Simulator;
-import io.seglog.client.admin.AdminCore;
 import com.google.protobuf.ByteString;
+import io.seglog.client.admin.AdminCore;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.ShardBackups;
 import io.seglog.protocol.message.ReadShardBackupRequest;
@@ -12,10 +11,12 @@ import io.seglog.protocol.message.ShardBackupHeader;
 import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.UploadShardBackupResponse;
+import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 
 /** The backup of a simulated shard, with the requests that {@code seglog shard} sends for it. */
-public record ShardBackup(Simulator simulator, AdminCore admin, ShardBackupHeader header, ByteString state) {
+public record ShardBackup(
+    Simulator simulator, AdminCore admin, ShardBackupHeader header, ByteString state) {
   private static final int MAX_POLL_COUNT = 200;
 
   public static ShardBackup readBackup(Simulator simulator, AdminCore admin, int nameHash) {
@@ -26,7 +27,11 @@ public record ShardBackup(Simulator simulator, AdminCore admin, ShardBackupHeade
     ByteString state = ByteString.EMPTY;
     ShardBackupChunk chunk;
     do {
-      chunk = simulator.<Result<ShardBackupChunk>>awaitResult(callback -> admin.readShardBackup(request.build(), callback)).getValue();
+      chunk =
+          simulator
+              .<Result<ShardBackupChunk>>awaitResult(
+                  callback -> admin.readShardBackup(request.build(), callback))
+              .getValue();
       state = state.concat(chunk.getData());
       request.setBrokerId(chunk.getBrokerId()).setOffset(state.size());
     } while (state.size() < chunk.getHeader().getSizeBytes());
@@ -55,9 +60,7 @@ public record ShardBackup(Simulator simulator, AdminCore admin, ShardBackupHeade
                   state.substring(
                       offset, Math.min(state.size(), offset + ShardBackups.CHUNK_SIZE_BYTES)))
               .build();
-      result =
-          simulator.awaitResult(
-              callback -> admin.uploadShardBackup(chunk, callback));
+      result = simulator.awaitResult(callback -> admin.uploadShardBackup(chunk, callback));
       offset = result.isSuccess() ? result.getValue().getNextOffset() : 0;
     } while (offset > 0 && offset < state.size());
     return result;

@@ -2,6 +2,7 @@ package io.seglog.simulation.recovery;
 
 import static io.seglog.simulation.recovery.RecoveryFixture.SMALL_SEGMENTS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
 import io.seglog.client.common.TopicRange;
@@ -17,6 +18,7 @@ import io.seglog.protocol.message.ShardBackupChunk;
 import io.seglog.protocol.message.ShardBackupHeader;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRecoveryReport;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -97,6 +99,34 @@ class ShardBackupTest {
     if (!destroysDisks) {
       assertThat(recovered).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void givesNamesToLaterAndRecreatedTopicsThatRunningBrokersKnow() {
+    RecoveryFixture fixture = createFixture(12);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    TopicInfo recreated = fixture.createTopic(TOPIC, 8, Map.of());
+    TopicInfo later = fixture.createTopic("later", 8, Map.of());
+    var deletedPositions = Set.copyOf(fixture.acknowledgedIds.keySet());
+    fixture.restartProducer();
+    fixture.appendRecords(TOPIC, 8, 3);
+    fixture.appendRecords("later", 8, 3);
+    ShardInfo shard = fixture.getShard();
+    fixture.destroyRaftFiles(fixture.listVoters());
+
+    ShardRecoveryReport report = backup.recoverShard(shard).getReport();
+
+    assertThat(report.getAddedTopicNamesList()).containsExactlyInAnyOrder(TOPIC, "later");
+    assertThat(fixture.listTopics())
+        .extracting(TopicSummary::getName, TopicSummary::getTopicId)
+        .containsExactlyInAnyOrder(
+            tuple(TOPIC, recreated.getTopicId()), tuple("later", later.getTopicId()));
+    fixture.appendRecords(TOPIC, 8, 3);
+    fixture.appendRecords("later", 8, 3);
+    var expected = new HashSet<>(fixture.acknowledgedIds.keySet());
+    expected.removeAll(deletedPositions);
+    assertThat(fixture.verifyRecords(expected).keySet()).isEqualTo(expected);
   }
 
   @Test
@@ -186,17 +216,17 @@ class ShardBackupTest {
             header.toBuilder().setShardId(3).setFirstHash(1).build(), "is of shard 3")
         .forEach((foreign, text) ->
             assertRefusal(
-                backup.withContents( foreign, backup.state()).requestRecovery(shard), text));
+                backup.withContents(foreign, backup.state()).requestRecovery(shard), text));
     int brokerId = backup.requestRecovery(shard).getValue().getUploadBrokerId();
-    assertRefusal(backup.withContents( header, garbage).uploadState(brokerId), "is damaged");
+    assertRefusal(backup.withContents(header, garbage).uploadState(brokerId), "is damaged");
     assertRefusal(
-        backup.withContents( header.toBuilder().setSizeBytes(1).build(), backup.state())
+        backup
+            .withContents(header.toBuilder().setSizeBytes(1).build(), backup.state())
             .uploadState(brokerId),
         "size_bytes=1");
     var undecodable =
         backup.withContents(
-            header.toBuilder().setChecksum(ShardBackups.computeChecksum(garbage)).build(),
-            garbage);
+            header.toBuilder().setChecksum(ShardBackups.computeChecksum(garbage)).build(), garbage);
     assertThat(undecodable.uploadState(brokerId)).matches(Result::isSuccess);
     assertThat(undecodable.requestRecovery(shard)).matches(Result::isSuccess);
     RecoverShardResponse response = undecodable.requestRecovery(shard).getValue();

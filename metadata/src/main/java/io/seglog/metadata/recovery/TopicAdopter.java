@@ -1,0 +1,80 @@
+package io.seglog.metadata.recovery;
+
+import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.state.RecoveredState;
+import io.seglog.metadata.state.ShardState;
+import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.ObservedTopicName;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardRecoveryReport;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Adds the topics that have data replicas, and that the source of a recovery lacks. */
+record TopicAdopter(
+    ShardState state,
+    RecoveredState recovered,
+    ShardInfo shard,
+    ShardRecoveryReport.Builder report) {
+  private static final int MAX_REPORTED_NAME_COUNT = 100;
+
+  /**
+   * A name goes to its last topic. The epochs of a topic exceed all those of the earlier ones of
+   * its name, so a higher epoch also proves that the source's topic of that name was deleted.
+   */
+  void addUnknownTopics(Set<TopicId> foundIds, Map<TopicId, ObservedTopicName> namesByTopic) {
+    List<TopicId> unknownIds = foundIds.stream().filter(this::isUnknown).toList();
+    var assignedNames = new HashSet<String>();
+    namesByTopic.entrySet().stream()
+        .filter(entry -> foundIds.contains(entry.getKey()))
+        .sorted(Comparator.comparingInt(entry -> -entry.getValue().getEpoch()))
+        .filter(entry -> isUnknown(entry.getKey()) && assignedNames.add(entry.getValue().getName()))
+        .forEachOrdered(entry -> addNamedTopic(entry.getKey(), entry.getValue()));
+    unknownIds.stream().filter(this::isUnknown).forEachOrdered(this::addUnnamedTopic);
+  }
+
+  /** The source also remembers the topics that were deleted recently. */
+  private boolean isUnknown(TopicId topicId) {
+    var create = CreateTopic.newBuilder().setTopicId(topicId.toKey());
+    return !state.isChangeDecided(Operation.newBuilder().setCreateTopic(create).build());
+  }
+
+  private void addNamedTopic(TopicId topicId, ObservedTopicName observed) {
+    Topic namesake = state.getTopics().findTopic(observed.getName());
+    if (namesake != null) {
+      if (observed.getEpoch() <= namesake.getFirstEpoch()) {
+        return;
+      }
+      recovered.removeTopic(namesake);
+    }
+    recovered.addTopic(observed.getName(), topicId, observed.getTopicFirstEpoch());
+    report.setAddedTopicCount(report.getAddedTopicCount() + 1);
+    if (report.getAddedTopicNamesCount() < MAX_REPORTED_NAME_COUNT) {
+      report.addAddedTopicNames(observed.getName());
+    }
+  }
+
+  private void addUnnamedTopic(TopicId topicId) {
+    // A lookup by name must reach this shard, so the name's hash has to lie in its interval.
+    String name =
+        Stream.iterate(0, number -> number + 1)
+            .map(number -> "recovered-" + topicId + (number == 0 ? "" : "-" + number))
+            .filter(candidate ->
+                Operations.isOwnedBy(Operations.createLookup(candidate), shard)
+                    && state.getTopics().findTopic(candidate) == null)
+            .findFirst()
+            .orElseThrow();
+    recovered.addTopic(name, topicId, /* firstEpoch= */ 0);
+    report.setUnnamedTopicCount(report.getUnnamedTopicCount() + 1);
+    if (report.getUnnamedTopicNamesCount() < MAX_REPORTED_NAME_COUNT) {
+      report.addUnnamedTopicNames(name);
+    }
+  }
+}
