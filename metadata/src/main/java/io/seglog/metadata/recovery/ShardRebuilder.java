@@ -2,13 +2,12 @@ package io.seglog.metadata.recovery;
 
 import com.google.protobuf.ByteString;
 import io.seglog.membership.ShardIntervals;
-import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.recovery.ShardInventory.Copy;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
 import io.seglog.metadata.state.RecoveredState.Chain;
-import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.SealedTransactions;
+import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.RangeId;

@@ -293,6 +293,10 @@ final class OffsetTable {
     }
   }
 
+  void removeEntries(TopicId topicId) {
+    List.copyOf(getEntriesByGroup(topicId).values()).forEach(this::removeEntry);
+  }
+
   void removeTopic(Topic topic, CommandContext context) {
     for (GroupEntry entry : List.copyOf(getEntriesByGroup(topic.getId()).values())) {
       removeEntry(entry);

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.ShardBackupHeader;
 import io.seglog.protocol.message.ShardReplicaSummary;
 import io.seglog.protocol.message.SurveyShardRequest;
+import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.raft.LogPositions;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
@@ -145,16 +146,19 @@ record ShardSurvey(
 
   /** Returns whether {@code request} has a backup that is newer than every surviving log. */
   boolean prefersBackup(RecoverShardRequest request) {
-    ShardBackupHeader backup = request.getBackup();
-    // Another shard's backup precedes the split that started this one's log.
     return request.hasBackup()
-        && findNewestSurvivor()
-            .map(newest ->
-                backup.getShardId() == shardId
-                    && LogPositions.ORDER.compare(
-                            backup.getPosition(), newest.summary().getLastPosition())
-                        > 0)
-            .orElse(true);
+        && findNewestSurvivor().map(newest -> isNewer(request.getBackup(), newest)).orElse(true);
+  }
+
+  /** The log of a shard starts after those of its ancestors have split it off. */
+  private boolean isNewer(ShardBackupHeader backup, Respondent survivor) {
+    ShardReplicaSummary summary = survivor.summary();
+    int logShardId = survivor.hasLog() ? shardId : summary.getShard().getParentShardId();
+    LogPosition position =
+        survivor.hasLog() ? summary.getLastPosition() : summary.getParentPosition();
+    return backup.getShardId() == logShardId
+        ? LogPositions.ORDER.compare(backup.getPosition(), position) > 0
+        : backup.getShardId() == shardId;
   }
 
   /**

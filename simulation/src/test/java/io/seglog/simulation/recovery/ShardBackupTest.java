@@ -24,6 +24,7 @@ import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.recovery.RecoveryFixture.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovers a shard from a backup, after its topics have changed and all its voters are lost. */
 class ShardBackupTest {
@@ -155,6 +157,57 @@ class ShardBackupTest {
         .extracting(TopicSummary::getName)
         .containsExactlyInAnyOrder(TOPIC, "after-backup", "after-survivor");
     fixture.verifyAllRecords();
+  }
+
+  @ParameterizedTest(name = "recoversParentFirst={0}")
+  @ValueSource(booleans = {true, false})
+  void recoversParentAndDescendantsFromBackupBeforeSplits(boolean recoversParentFirst) {
+    var fixture = new RecoveryFixture(SEED, 3);
+    List<String> names = ShardSplitTest.createWrittenTopics(fixture);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    ShardSplitTest.splitShard(fixture, 0);
+    ShardSplitTest.splitShard(fixture, 1);
+    names.forEach(name -> fixture.appendRecords(name, 1, 10));
+    fixture.awaitHealth();
+    fixture.runSeconds(5);
+    List<ShardInfo> shards = ShardSplitTest.listShards(fixture);
+    fixture.destroyRaftFiles(fixture.cluster.getBrokers());
+
+    (recoversParentFirst ? shards : shards.reversed()).forEach(backup::recoverShard);
+
+    assertThat(ShardSplitTest.listShards(fixture)).hasSize(3);
+    assertTopicsAndRecords(fixture, names);
+  }
+
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 6, 12, 18, 24, 30, 45})
+  void coversEveryHashDuringSplit(int delayMillis) {
+    var fixture = new RecoveryFixture(SEED, 3);
+    List<String> names = ShardSplitTest.createWrittenTopics(fixture);
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(3));
+    fixture.admin.splitShard(fixture.getShard(), _ -> {});
+    fixture.simulator.runFor(Duration.ofMillis(delayMillis));
+
+    var backups = new ArrayList<ShardBackup>();
+    for (long hash = 0;
+        hash <= Integer.MAX_VALUE;
+        hash = backups.getLast().header().getLastHash() + 1L) {
+      backups.add(ShardBackup.readBackup(fixture.simulator, fixture.admin, (int) hash));
+      assertThat(backups.getLast().header().getFirstHash()).isEqualTo(hash);
+    }
+
+    fixture.runSeconds(5);
+    List<ShardInfo> shards = ShardSplitTest.listShards(fixture);
+    assertThat(shards).hasSize(2);
+    fixture.destroyRaftFiles(fixture.cluster.getBrokers());
+    for (ShardInfo shard : shards) {
+      backups.stream()
+          .filter(backup -> ShardBackups.coversShard(backup.header(), shard))
+          .findFirst()
+          .orElseThrow()
+          .recoverShard(shard);
+    }
+    assertTopicsAndRecords(fixture, names);
   }
 
   @Test
@@ -308,6 +361,15 @@ class ShardBackupTest {
     fixture.createTopic(TOPIC, 2, SMALL_SEGMENTS);
     fixture.appendRecords(TOPIC, 2, 20);
     return fixture;
+  }
+
+  private static void assertTopicsAndRecords(RecoveryFixture fixture, List<String> names) {
+    fixture.awaitHealth();
+    assertThat(fixture.listTopics())
+        .extracting(TopicSummary::getName)
+        .containsExactlyInAnyOrderElementsOf(names);
+    names.forEach(name -> fixture.appendRecords(name, 1, 3));
+    fixture.verifyAllRecords();
   }
 
   private static void assertRefusal(Result<?> result, String text) {

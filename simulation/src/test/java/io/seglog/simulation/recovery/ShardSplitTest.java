@@ -332,19 +332,19 @@ class ShardSplitTest {
         .toList();
   }
 
-  private static List<String> createWrittenTopics(RecoveryFixture fixture) {
+  static List<String> createWrittenTopics(RecoveryFixture fixture) {
     List<String> names = createTopics(fixture, 16);
     names.forEach(name -> fixture.appendRecords(name, 1, 10));
     return names;
   }
 
-  private static List<ShardInfo> listShards(RecoveryFixture fixture) {
+  static List<ShardInfo> listShards(RecoveryFixture fixture) {
     return fixture
         .<DescribeClusterResponse>requireSuccess(fixture.admin::describeCluster)
         .getShardsList();
   }
 
-  private static void splitShard(RecoveryFixture fixture, int shardId) {
+  static void splitShard(RecoveryFixture fixture, int shardId) {
     ShardInfo shard =
         listShards(fixture).stream()
             .filter(other -> other.getShardId() == shardId)
