@@ -80,3 +80,15 @@ and the limits are unchanged. Nobody else has checked that change.
 After the store's flat frames, it failed once with 914 KB against its limit of 864 KB, and then passed with 845 KB. Class histograms and heap dumps divided the 845 KB: 377 KB were filler objects of the
 collector, and about 300 KB the static map in which Kafka's producer keeps a compression ratio per topic. The new frame arrays took 80 KB, which do not grow with the topics.
 The test now fills that map before its first sample. Its limits are unchanged.
+
+## The test now counts live objects
+
+It failed a third time, with 1,612 KB. The used heap after a full collection includes the dead objects that G1 leaves in dense regions, and that gap grows with everything else in the JVM.
+
+| JVM | Gap between the used heap and the live objects, at four times of a run |
+|---|---|
+| Only this test, four runs | 213 to 925 KB |
+| After `ArchitectureTest`, two runs | 1,915 to 3,152 KB. It moved by up to 863 KB within a run, and the limit is 864. |
+
+The test now sums a class histogram without the filler objects, with the same limits, and names the classes if it fails. Heap dumps showed nothing uncounted that grows with the topics.
+The largest uncounted part, 176 KB, is the hash tables of emptied caches, which keep the size of their peak.

@@ -9,7 +9,6 @@ import io.seglog.client.producer.ProducerRecord;
 import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.warmup.EmbeddedCluster;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +58,8 @@ class HeapAccountingTest {
       churnTopics(cluster, WARM_UP_BATCH_COUNT, 1);
       fillClientCache();
       clearCaches(cluster);
+      // This is itself on the heap during all measurements.
+      HeapHistogram initialHistogram = HeapHistogram.measureHeap();
       long initialBytes = measureUncountedBytes(cluster);
       cluster
           .listMemoryTrees()
@@ -74,6 +75,7 @@ class HeapAccountingTest {
       assertThat(measureUncountedBytes(cluster) - initialBytes).isLessThan(maxErrorBytes);
       clearCaches(cluster);
       assertThat(measureUncountedBytes(cluster) - initialBytes)
+          .as(() -> HeapHistogram.measureHeap().describeChanges(initialHistogram))
           .isBetween(-maxErrorBytes, maxErrorBytes);
     }
   }
@@ -104,13 +106,12 @@ class HeapAccountingTest {
             "client_connections")) {
       waitUntilZero(cluster, gauge);
     }
-    // One sample can include a further heap region of 2 MiB. A retained structure is in all.
+    // One sample can include messages in flight. A retained structure is in all.
     long minBytes = Long.MAX_VALUE;
     for (int count = 0; count < SAMPLE_COUNT; count++) {
       Thread.sleep(400);
-      System.gc();
-      long usedBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
-      minBytes = Math.min(minBytes, usedBytes - cluster.sumMetric("accounted_heap_bytes"));
+      long liveBytes = HeapHistogram.measureHeap().getTotalBytes();
+      minBytes = Math.min(minBytes, liveBytes - cluster.sumMetric("accounted_heap_bytes"));
     }
     return minBytes;
   }
