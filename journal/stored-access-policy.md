@@ -57,3 +57,11 @@ At seed 5, `StoredPolicyTest` found no broker loaded with one shard down. The te
 after a restart of all voters. It now stops voters of one shard only, and the lockout is a known issue.
 
 Not checked: more than 20 brokers, the loss of all three acceptors with outdated shard maps, the reserve for deny rules, and the audit log beyond the existing tests.
+
+## Old disks, again
+
+A majority of disks from before the first change took the empty policy as a copy, and kept it. Brokers with current disks that started later adopted it from that majority. So deny rules
+lapsed on all brokers, also for the shards that had returned, for as long as the head was unreadable. The empty policy is now an assumption, which no peer gets, and which the gossiped setting withdraws.
+
+While only old disks run, no rule can tell them from a cluster that uses only files. Requiring an answer of every broker would close that too, but the head is unreadable only if a broker is down,
+so such a cluster would again lock out all users. What remains is a login while no current voter runs, and so no shard serves topics unless most of its own voters are old, and the delay of gossip after that.

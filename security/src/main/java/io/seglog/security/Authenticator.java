@@ -140,15 +140,22 @@ public final class Authenticator {
   /** Without the stored policy, an unknown name may be a user, and a known one may be denied. */
   private Result<Login> checkLogin(Login login, String refusalReason) {
     String name = login.principalName();
-    boolean isKnownFromFiles =
-        directory.getUsers().isInFile(name) || TokenPrincipals.isTokenPrincipal(name);
-    if (startedWithPolicy || (isKnownFromFiles && directory.getRules().isFileAdministrator(name))) {
-      return checkCredential(login, refusalReason);
+    BooleanSupplier validity =
+        () ->
+            (directory.stored().isLoaded() || isFileAdministrator(name))
+                && login.validity().getAsBoolean();
+    if (validity.getAsBoolean()) {
+      return Result.ofValue(new Login(name, validity, login.expiry()));
     }
     // The policy may have arrived after the exchange selected a verifier.
-    return directory.stored().isLoaded() && login.validity().getAsBoolean()
-        ? Result.ofValue(login)
+    return (startedWithPolicy && directory.stored().isLoaded()) || isFileAdministrator(name)
+        ? refusePeer(refusalReason)
         : deferPeer(POLICY_NOT_LOADED);
+  }
+
+  private boolean isFileAdministrator(String name) {
+    return (directory.getUsers().isInFile(name) || TokenPrincipals.isTokenPrincipal(name))
+        && directory.getRules().isFileAdministrator(name);
   }
 
   private Result<Login> checkCredential(Login login, String refusalReason) {

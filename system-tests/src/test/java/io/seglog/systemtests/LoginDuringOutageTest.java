@@ -4,8 +4,7 @@ import static io.seglog.systemtests.SecurityFiles.PASSWORD;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.cli.launcher.Ports;
-import java.io.IOException;
-import java.nio.file.Files;
+import io.seglog.cli.launcher.TemporaryCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -43,7 +42,7 @@ class LoginDuringOutageTest {
       List<Integer> restoredIds = runningIds.stream().filter(id -> !voterIds.contains(id)).toList();
 
       cluster.killBrokers(cluster.getBrokerIds());
-      restoredIds.forEach(id -> runProgram("cp", "-a", getDataPath(id), getDataPath(id) + "-old"));
+      runningIds.forEach(id -> copyDisk(id, "-old"));
       cluster.restartBrokers(runningIds);
       waitForStatus(runningIds, "alice", 200);
 
@@ -54,9 +53,19 @@ class LoginDuringOutageTest {
       waitForStatus(cluster.getBrokerIds(), "bob", 200);
 
       cluster.killBrokers(cluster.getBrokerIds());
-      for (int id : restoredIds) {
-        restoreOldDisk(id);
-      }
+      runningIds.forEach(id -> copyDisk(id, "-new"));
+      runningIds.forEach(id -> replaceDisk(id, "-old"));
+      cluster.restartBrokers(runningIds);
+      // Old disks alone look like the first restart. One current disk ends that assumption.
+      waitForStatus(runningIds, "alice", 200);
+      int currentId = stoppedIds.getFirst();
+      cluster.restartBrokers(List.of(currentId));
+      waitForStatus(runningIds, "alice", 503);
+      assertThat(requestStatus(currentId, "alice")).isEqualTo(503);
+
+      cluster.killBrokers(cluster.getBrokerIds());
+      runningIds.forEach(id -> replaceDisk(id, "-new"));
+      restoredIds.forEach(id -> replaceDisk(id, "-old"));
       cluster.restartBrokers(runningIds);
       requireDeferredLogins(runningIds);
 
@@ -95,10 +104,13 @@ class LoginDuringOutageTest {
     return Integer.parseInt(output.substring(output.lastIndexOf('=') + 1).strip());
   }
 
-  private void restoreOldDisk(int brokerId) throws IOException {
-    String path = getDataPath(brokerId);
-    Files.move(Path.of(path), Path.of(path + "-new"));
-    Files.move(Path.of(path + "-old"), Path.of(path));
+  private void copyDisk(int brokerId, String suffix) {
+    runProgram("cp", "-a", getDataPath(brokerId), getDataPath(brokerId) + suffix);
+  }
+
+  private void replaceDisk(int brokerId, String suffix) {
+    TemporaryCluster.deleteDirectory(Path.of(getDataPath(brokerId)));
+    runProgram("cp", "-a", getDataPath(brokerId) + suffix, getDataPath(brokerId));
   }
 
   private String getDataPath(int brokerId) {

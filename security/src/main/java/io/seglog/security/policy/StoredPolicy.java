@@ -25,6 +25,7 @@ public final class StoredPolicy {
   private final NavigableMap<Long, AccessDocument> documentsByVersion = new TreeMap<>();
   private volatile AccessVersion state = AccessVersion.getDefaultInstance();
   private volatile boolean loaded;
+  private boolean assumed;
   private volatile Consumer<Set<String>> changeListener = _ -> {};
   private long heapBytes;
   private int tombstoneCount;
@@ -45,9 +46,29 @@ public final class StoredPolicy {
     changeListener = listener;
   }
 
-  /** Returns false until this process has obtained a complete copy. */
+  /** Returns whether this process has a complete copy, or assumes that the policy is empty. */
   public boolean isLoaded() {
     return loaded;
+  }
+
+  /** Returns whether the content stems from the registers. Call this on the control loop. */
+  public boolean hasCopy() {
+    return loaded && !assumed;
+  }
+
+  /** Counts as loaded until a copy arrives, or until {@link #withdrawAssumption}. */
+  public void assumeEmpty() {
+    assumed = !hasCopy();
+    loaded = true;
+  }
+
+  /** Has no effect on a copy. */
+  public void withdrawAssumption() {
+    if (assumed) {
+      assumed = false;
+      loaded = false;
+      changeListener.accept(Set.of(AccessRules.WILDCARD));
+    }
   }
 
   public AccessVersion getState() {
@@ -106,7 +127,7 @@ public final class StoredPolicy {
    * new as {@code newState}.
    */
   public boolean applyDocuments(AccessVersion newState, Collection<AccessDocument> documents) {
-    if (loaded && state.getVersion() >= newState.getVersion()) {
+    if (hasCopy() && state.getVersion() >= newState.getVersion()) {
       return true;
     }
     var changedNames = new HashSet<String>();
@@ -136,6 +157,7 @@ public final class StoredPolicy {
         updateCounts(document, 1);
       }
       state = newState;
+      assumed = false;
       loaded = true;
     }
     changeListener.accept(changedNames);

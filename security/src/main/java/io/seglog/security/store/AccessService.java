@@ -32,6 +32,7 @@ public final class AccessService {
   private final @Nullable BrokerSecurity security;
   private final StoredPolicy policy;
   private final ClientLimiters clientLimiters;
+  private final PolicyPeers peers;
   private final PolicyLoader loader;
   private final PolicyWriter writer;
   private final PolicyRewriter rewriter;
@@ -47,7 +48,7 @@ public final class AccessService {
     policy = security == null ? new StoredPolicy() : security.getStoredPolicy();
     clientLimiters = new ClientLimiters(policy, rpc.getEnvironment().clock());
     var registers = new PolicyRegisters(client);
-    var peers = new PolicyPeers(rpc, membership, policy);
+    peers = new PolicyPeers(rpc, membership, policy);
     loader = new PolicyLoader(registers, peers, membership.getShardMap());
     writer = new PolicyWriter(registers, peers, loader);
     rewriter = new PolicyRewriter(registers, peers, loader);
@@ -62,12 +63,12 @@ public final class AccessService {
                     .setIsUnused(
                         call.getRequest().getOmitsDocuments()
                             && loader.isClusterKnown()
-                            && !isPolicyUsed())
+                            && !peers.isPolicyUsed())
                     .build()));
     membership
         .getSettingTable()
-        .addListener(rpc.getEnvironment().eventLoop(), this::startPollingIfNeeded);
-    startPollingIfNeeded();
+        .addListener(rpc.getEnvironment().eventLoop(), this::applyUsedSetting);
+    applyUsedSetting();
   }
 
   /** Thread-safe. */
@@ -111,7 +112,7 @@ public final class AccessService {
 
   /** Applies {@code changes} in order, and reports for each whether it altered its document. */
   public void applyChanges(List<AccessChange> changes, Consumer<List<Result<Boolean>>> callback) {
-    if ((isPolicyUsed() && policy.getState().getVersion() > 0)
+    if ((peers.isPolicyUsed() && policy.getState().getVersion() > 0)
         || changes.stream().allMatch(change -> validateChange(change).isFailure())) {
       FanOut.collectValues(changes, this::applyChange, callback);
       return;
@@ -162,14 +163,13 @@ public final class AccessService {
   }
 
   /** An unsecured cluster polls only once it has been given a quota. */
-  private void startPollingIfNeeded() {
-    if (security != null || isPolicyUsed()) {
+  private void applyUsedSetting() {
+    if (peers.isPolicyUsed()) {
+      policy.withdrawAssumption();
+    }
+    if (security != null || peers.isPolicyUsed()) {
       poller.startPolling();
     }
-  }
-
-  private boolean isPolicyUsed() {
-    return membership.getSettingTable().listSettings().contains(PolicyPeers.USED_SETTING);
   }
 
   private static void requireNoFileConflict(AccessChange change, BrokerSecurity security) {

@@ -167,7 +167,7 @@ final class PolicyLoader {
       // A first copy admits clients, so it must have every change that preceded the start.
       peers.fetchCopy(
           sources.getFirst(),
-          policy.isLoaded() ? 0 : head.getState().getVersion(),
+          policy.hasCopy() ? 0 : head.getState().getVersion(),
           _ -> catchUp(head, sources.subList(1, sources.size()), callback));
     } else if (shouldWaitForParent()) {
       callback.accept(Result.ofFailure(LOAD_INCOMPLETE));
@@ -181,7 +181,7 @@ final class PolicyLoader {
       waitingForParent = true;
       parentDeadlineNanos = clock.getNanoTime() + PARENT_WAIT_NANOS;
     }
-    return !policy.isLoaded()
+    return !policy.hasCopy()
         && peers.findParent() != null
         && clock.getNanoTime() - parentDeadlineNanos < 0;
   }

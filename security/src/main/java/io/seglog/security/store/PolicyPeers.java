@@ -2,7 +2,7 @@ package io.seglog.security.store;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
-import io.seglog.membership.Membership;
+import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the policy between brokers. */
-record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
+record PolicyPeers(RpcNode rpc, MembershipService membership, StoredPolicy policy) {
   static final RpcMethod<FetchAccessRequest, AccessPage> FETCH_ACCESS =
       new RpcMethod<>(MessageType.FETCH_ACCESS, FetchAccessRequest.parser(), AccessPage.parser());
 
@@ -64,8 +64,12 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
     return predecessorCount == 0 ? null : members.get((predecessorCount - 1) / CHILD_COUNT);
   }
 
+  boolean isPolicyUsed() {
+    return membership.getSettingTable().listSettings().contains(USED_SETTING);
+  }
+
   AccessPage.Builder createPage(FetchAccessRequest request, long ageNanos) {
-    if (!policy.isLoaded()) {
+    if (!policy.hasCopy()) {
       return AccessPage.newBuilder();
     }
     AccessVersion state = policy.getState();
@@ -95,7 +99,8 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
   /**
    * Adopts the newest copy in a sample of the brokers, and reports whether it did. With {@code
    * needsMajority}, most of the sample must have a copy, since a lone one may be of any age. If no
-   * broker that answers knows of a change, each of them counts as a copy of the empty policy.
+   * broker that answers knows of a change, the policy is only assumed to be empty, because all of
+   * them may have old disks.
    */
   void adoptNewestCopy(boolean needsMajority, Consumer<Boolean> callback) {
     var members = new ArrayList<>(membership.listMembers());
@@ -112,7 +117,7 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
         results -> {
           List<Answer> answers =
               results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
-          boolean isUnused = answers.stream().allMatch(answer -> answer.page.getIsUnused());
+          boolean isUnused = !isPolicyUsed() && answers.stream().allMatch(answer -> answer.page.getIsUnused());
           List<Answer> copies =
               answers.stream().filter(answer -> isUnused || answer.page.hasState()).toList();
           if (copies.size() <= (needsMajority ? sample.size() / 2 : 0)) {
@@ -120,7 +125,10 @@ record PolicyPeers(RpcNode rpc, Membership membership, StoredPolicy policy) {
             return;
           }
           Answer newest = Collections.max(copies, Comparator.comparingLong(Answer::getVersion));
-          if (newest.getVersion() == 0) {
+          if (isUnused) {
+            policy.assumeEmpty();
+            callback.accept(true);
+          } else if (newest.getVersion() == 0) {
             callback.accept(policy.applyDocuments(AccessVersion.getDefaultInstance(), List.of()));
           } else {
             fetchCopy(

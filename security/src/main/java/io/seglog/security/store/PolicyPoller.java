@@ -58,7 +58,7 @@ final class PolicyPoller {
     }
     pollCount++;
     Member parent = peers.findParent();
-    if (parent != null && !fetching && peers.policy().isLoaded()) {
+    if (parent != null && !fetching && peers.policy().hasCopy()) {
       fetchFromParent(parent);
     }
     if (!checking && (parent == null || parentFailed || loader.getAgeNanos() > MAX_AGE_NANOS)) {
