@@ -1,8 +1,7 @@
 package io.seglog.runtime.simulated;
 
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
@@ -11,9 +10,19 @@ public final class NetworkInterface {
   /** A full queue drops packets, so TCP's senders keep it at about this length. */
   private static final long MAX_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
-  private final Map<TcpStream, Long> backlogEndNanosByStream = new HashMap<>();
+  private static final int PACKET_BYTES = 1500;
+
+  /** The rest of the first frame of {@code stream}. */
+  private record Transfer(TcpStream stream, int remainingBytes) {}
+
+  private final Simulator simulator;
+  private final Queue<Transfer> transfers = new ArrayDeque<>();
   private double lossProbability;
   private long inboundBytesPerSecond;
+
+  NetworkInterface(Simulator simulator) {
+    this.simulator = simulator;
+  }
 
   /** Sets the loss of packets in each direction. TCP retransmits after its minimum timeout. */
   public void setLossProbability(double lossProbability) {
@@ -29,21 +38,44 @@ public final class NetworkInterface {
     return lossProbability > 0 && random.nextDouble() < lossProbability;
   }
 
-  /**
-   * Returns the time for which an inbound frame of {@code stream} waits. The streams with a backlog
-   * share the link equally, and each frame waits at least for the queue that they keep filled. A
-   * waiting frame keeps its share when another stream starts, so the sum can exceed the rate then.
-   */
-  long enqueueFrame(long nowNanos, int sizeBytes, TcpStream stream) {
-    if (inboundBytesPerSecond == 0) {
-      return 0;
+  boolean isNarrow() {
+    return inboundBytesPerSecond > 0;
+  }
+
+  /** Returns the latency that the queue of the streams with a backlog adds to every frame. */
+  long getQueueNanos() {
+    return isNarrow()
+        ? Math.min(
+            MAX_QUEUE_NANOS,
+            computeTransferNanos(
+                transfers.stream().mapToLong(transfer -> transfer.stream.getUnreadBytes()).sum()))
+        : 0;
+  }
+
+  /** Streams take turns packet by packet, so they share the rate and together never exceed it. */
+  void transferFrame(TcpStream stream, int sizeBytes) {
+    transfers.add(new Transfer(stream, sizeBytes));
+    if (transfers.size() == 1) {
+      transferNextPacket();
     }
-    backlogEndNanosByStream.values().removeIf(endNanos -> endNanos <= nowNanos);
-    long startNanos = backlogEndNanosByStream.computeIfAbsent(stream, _ -> nowNanos);
-    long endNanos = startNanos + computeTransferNanos(sizeBytes) * backlogEndNanosByStream.size();
-    backlogEndNanosByStream.put(stream, endNanos);
-    long queueNanos = Collections.max(backlogEndNanosByStream.values()) - nowNanos;
-    return Math.max(endNanos - nowNanos, Math.min(queueNanos, MAX_QUEUE_NANOS));
+  }
+
+  private void transferNextPacket() {
+    int sizeBytes = Math.min(PACKET_BYTES, transfers.element().remainingBytes);
+    simulator.scheduleNanos(
+        isNarrow() ? computeTransferNanos(sizeBytes) : 0,
+        () -> {
+          Transfer transfer = transfers.element();
+          if (transfer.remainingBytes > sizeBytes) {
+            transfers.add(new Transfer(transfer.stream, transfer.remainingBytes - sizeBytes));
+          } else {
+            transfer.stream.handleArrival();
+          }
+          transfers.remove();
+          if (!transfers.isEmpty()) {
+            transferNextPacket();
+          }
+        });
   }
 
   private long computeTransferNanos(long sizeBytes) {

@@ -27,13 +27,14 @@ public final class SimulatedMachine {
   private long earlierDriftNanos;
   private long epochOriginMillis = INITIAL_EPOCH_MILLIS;
   private long networkDelayNanos;
-  private final NetworkInterface networkInterface = new NetworkInterface();
+  private final NetworkInterface networkInterface;
 
   SimulatedMachine(Simulator simulator, String hostName) {
     this.simulator = simulator;
     this.hostName = hostName;
     disk = new SimulatedDisk(simulator);
     cpu = new SimulatedCpu(simulator);
+    networkInterface = new NetworkInterface(simulator);
     resetNanoTimeOrigin();
   }
 

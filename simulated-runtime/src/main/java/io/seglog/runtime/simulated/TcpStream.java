@@ -14,7 +14,7 @@ final class TcpStream {
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(15);
 
   /** A frame, or the end of the stream if {@code payload} is null. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  @SuppressWarnings("ArrayRecordComponent") // Payloads are compared by identity.
   private record Packet(long arrivalNanos, byte @Nullable [] payload) {}
 
   private final Simulator simulator;
@@ -25,6 +25,10 @@ final class TcpStream {
   private final Queue<Packet> packetsInTransit = new ArrayDeque<>(2);
   private final Queue<byte[]> receivedFrames = new ArrayDeque<>(2);
   private long unreadBytes;
+
+  /** The packet that passes, or has last passed, a narrow link. */
+  private @Nullable Packet transferredPacket;
+
   private long stalledNanos;
   private boolean arrivalScheduled;
   private boolean senderPoweredOff;
@@ -52,12 +56,7 @@ final class TcpStream {
     while (!frames.isEmpty() && unreadBytes < WINDOW_BYTES) {
       byte[] payload = frames.remove();
       unreadBytes += Connection.LENGTH_PREFIX_BYTES + payload.length;
-      long queueNanos =
-          receiver
-              .getMachine()
-              .getNetworkInterface()
-              .enqueueFrame(simulator.getNanoTime(), payload.length, this);
-      sendPacket(latencyNanos + queueNanos, payload);
+      sendPacket(latencyNanos + getReceiverInterface().getQueueNanos(), payload);
     }
     if (!frames.isEmpty() && receiver.isClosed()) {
       // A zero-window probe, which is retransmitted until the receiver's kernel resets it.
@@ -104,6 +103,14 @@ final class TcpStream {
     return ended && receivedFrames.isEmpty();
   }
 
+  long getUnreadBytes() {
+    return unreadBytes;
+  }
+
+  private NetworkInterface getReceiverInterface() {
+    return receiver.getMachine().getNetworkInterface();
+  }
+
   private long drawLatencyNanos() {
     return network.drawLatencyNanos(sender.getMachine(), receiver.getMachine());
   }
@@ -120,7 +127,7 @@ final class TcpStream {
     }
   }
 
-  private void handleArrival() {
+  void handleArrival() {
     arrivalScheduled = false;
     boolean reachable =
         towardListener
@@ -151,6 +158,13 @@ final class TcpStream {
     while ((packet = packetsInTransit.peek()) != null) {
       if (packet.arrivalNanos() > simulator.getNanoTime()) {
         scheduleArrival(packet.arrivalNanos() - simulator.getNanoTime());
+        break;
+      }
+      byte[] payload = packet.payload();
+      if (payload != null && getReceiverInterface().isNarrow() && !packet.equals(transferredPacket)) {
+        transferredPacket = packet;
+        arrivalScheduled = true;
+        getReceiverInterface().transferFrame(this, payload.length);
         break;
       }
       packetsInTransit.remove();
