@@ -33,11 +33,14 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
   /** Seals the active segment first, so that appends do not wait for the sealed ones. */
   void salvageRange(RpcCall<RangeKey, Empty> call) {
     RangeKey range = call.getRequest();
-    Consumer<Result<Empty>> callback = call::sendResult;
     var lostSegments = new ArrayDeque<SegmentInfo>();
     var uncleanSegments = new ArrayList<SegmentInfo>();
-    var activeSegments = new ArrayList<SegmentInfo>();
     var epochsByHolders = new LinkedHashMap<List<Integer>, Integer>();
+    Consumer<Result<Empty>> callback =
+        Result.forwardFailure(
+            call::sendResult,
+            (Empty _) ->
+                confirmHolders(range, epochsByHolders.entrySet().iterator(), call::sendResult));
     Consumer<Result<Empty>> onSealResult =
         result -> {
           // INVALID_REQUEST says that the active segment needs no unclean seal.
@@ -47,8 +50,6 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
           } else if (!uncleanSegments.isEmpty() && result.hasErrorCode(ErrorCode.INVALID_REQUEST)) {
             // A retry can arrive after the salvage that an earlier request started.
             callback.accept(Result.DONE);
-          } else if (result.isSuccess() && activeSegments.isEmpty()) {
-            confirmHolders(range, epochsByHolders.entrySet().iterator(), callback);
           } else {
             callback.accept(result);
           }
@@ -59,11 +60,12 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
         segment -> {
           if (isLost(segment)) {
             lostSegments.add(segment);
-          } else if (segment.getUnclean()) {
+            return;
+          }
+          if (segment.getUnclean()) {
             uncleanSegments.add(segment);
-          } else if (!segment.hasEndOffset()) {
-            activeSegments.add(segment);
-          } else if (segment.getSizeBytes() > 0) {
+          }
+          if (segment.hasEndOffset() && segment.getSizeBytes() > 0) {
             epochsByHolders.putIfAbsent(listHolderIds(segment), segment.getEpoch());
           }
         },
@@ -139,7 +141,7 @@ record RangeSalvager(Broker broker, BrokerCaller caller, UncleanSealer sealer) {
       callback.accept(
           Result.ofFailure(
               ErrorCode.RANGE_UNAVAILABLE,
-              "no complete replica of the sealed segment with epoch=%d answers; start its brokers, or declare them lost"
+              "the range takes appends, but no complete replica of the sealed segment with epoch=%d answers; start its brokers, or declare them lost"
                   .formatted(key.getEpoch())));
       return;
     }

@@ -15,6 +15,8 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UncleanSealTest {
   private static final TopicRange RANGE = new TopicRange(TOPIC, 0);
@@ -62,6 +64,37 @@ class UncleanSealTest {
 
     assertThat(fixture.listSegments()).filteredOn(SegmentInfo::getUnclean).hasSize(1);
     fixture.verifyRecords(TOPIC);
+  }
+
+  /** Their brokers may be lost, which the broker that got the request need not know yet. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsNoSuccessWhileAllHoldersOfSealedSegmentAreDown(boolean hasUncleanSegment) {
+    var setup = ClusterFixture.createWithVotingReplicas(5, count -> count == 0);
+    List<SimulatedBroker> holders = setup.listActiveReplicas();
+    holders.forEach(holder ->
+        setup.cluster.getOperator().startAction(holder, ManageBrokerRequest.Action.DRAIN));
+    setup.runSeconds(30);
+    if (hasUncleanSegment) {
+      setup.appendRecords(1);
+      setup.runSeconds(1);
+      List<SimulatedBroker> lostReplicas = setup.listActiveReplicas().subList(0, 2);
+      lostReplicas.forEach(SimulatedBroker::wipeDisk);
+      lostReplicas.forEach(SimulatedBroker::startIfStopped);
+      setup.runSeconds(25);
+      setup.<Empty>requireSuccess(callback -> setup.admin.sealUncleanly(RANGE, callback));
+      setup.appendRecords(1);
+    }
+    holders.forEach(holder -> holder.getMachine().killProcess());
+
+    Result<Empty> result =
+        setup.simulator.awaitResult(callback -> setup.admin.sealUncleanly(RANGE, callback));
+
+    assertThat(result.isFailure()).isTrue();
+    assertThat(result.getFailure().getMessage()).contains("no complete replica");
+    holders.forEach(SimulatedBroker::startIfStopped);
+    setup.<Empty>requireSuccess(callback -> setup.admin.sealUncleanly(RANGE, callback));
+    setup.verifyRecords(TOPIC);
   }
 
   @Test
