@@ -97,7 +97,7 @@ It covered the link and the [recovery of lost leaders](failover-cost.md), on a h
 | A simulated leader of 1,500 quiet ranges, with 0.1 cores per broker | Offset queries and Kafka fetches took at most 0.6 s during the 9 s of recoveries. Its repair took 40 s, and its decommission 34 s. |
 
 - The order of `RecoverySchedule` depended on the sole-follower mark, which can change while a replica is in the sorted set. A sealed replica could then stay scheduled for good.
-  Reading the code found this, and no test reproduces it.
+  Reading the code found this, and `RecoveryScheduleTest` reproduces it.
 - A sole follower sealed 0.5 s after its leader failed, but the append took 3.6 s. The native client has no answer from the absent follower, and its timeout for a first connection is 3 s. That is open.
 
 Not checked: transactions beside a sole follower, catch-up across a damaged chunk other than by random seeds, memory in an outage of hours, and repair speed against 0.3.
