@@ -65,8 +65,7 @@ public final class Simulation {
     }
     cluster = new SimulatedCluster(simulator, profile);
     boolean hasLargeValues = seed % LARGE_VALUE_SEED_PERIOD == 0;
-    // The CPU model overstates the cost of large values, so that they would overload the brokers.
-    if (seed % CPU_LIMIT_SEED_PERIOD == 0 && !hasLargeValues) {
+    if (seed % CPU_LIMIT_SEED_PERIOD == 0) {
       cluster.limitCpu();
     }
     workload = new Workload(cluster, "", hasLargeValues);
