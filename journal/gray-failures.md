@@ -74,3 +74,27 @@ Not checked: the heap of a real broker during a snapshot transfer, an expired ce
 A third model read them. A refused reverse connection was decoded as a client's `Hello`, whose `service` was the error code; it is now closed, and `ReverseConnectionTest` covers the handshake.
 The shared link is the more lenient model: a waiting frame keeps its share when another stream starts, so bursts can exceed the rate. The 2 failures of 32 with the single queue are therefore not explained.
 A reverse connection is matched by broker id only, and so is a direct one.
+
+## A broker that ran a quarter of the time was missed
+
+`SlowTeamTest` once found no verdict in 2 minutes. The first guess was the host's load: references above 92 ms mask pauses of 300 ms. With two such tests and four other clusters on four cores, however, they were 1 to 33 ms,
+with one of 132. The simulator then missed such a broker on an idle host, if it had no replica. Without a slow link only the single probe runs, and it is biased twice: the subject
+requests it while it runs, and it follows an untimed ping, which returns when the subject resumes. All nine samples were at most 1 ms. Whether the failed run's broker had no replica is not known.
+
+| Option | Result |
+|---|---|
+| The observer waits for a random time of up to 1 s | No verdict, because the ping still aligned the probe. The wait also delayed the verdict on a CPU limit beyond 10 s. |
+| A timer that is 25 ms late makes the next screening a series, after 3 s (chosen) | A verdict within 10 s. A broker without pauses sends no further probe. |
+
+## The narrow link of the simulator
+
+| Model | Failed runs of the narrow-link test | Defect |
+|---|---|---|
+| One queue for all bulk streams, which small frames bypass | 5 of 48, and 4 of 48 without the frames of closed connections | A stream with 2 KB waited for the seconds of all other streams' backlog, while pings passed in 150 ms. Handovers timed out, and no failure detector fired. TCP shares a link by stream. |
+| Each frame's share is fixed when it is sent | 0 of 80 | It delivered up to 3 times the rate in a second. |
+| Streams take turns packet by packet (today) | 0 of 64 | It never exceeds the rate. |
+
+The first model shows a limit of the design: a degraded leader hands over its ranges by itself, so a link that starves its shard calls but passes gossip keeps them there.
+
+**Two slow brokers** of one data center took 5 to 6 s in 12 of 18 runs, and 13 to 14 s in the others. There, the second had one observer that was slow itself, and one whose only
+reference in that data center was slow. It gets its second vote once the first is degraded. The test now also requires the first verdict within 10 s.

@@ -29,7 +29,7 @@ public final class DegradationDetector {
   private static final long SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   /** Keeps a verdict within 10 s even if earlier delays have raised the tolerated one. */
-  private static final long SLOW_LINK_SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long DELAY_SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** The pause between measurements of a broker that is degraded or unconnectable. */
   private static final long MEASUREMENT_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -60,6 +60,9 @@ public final class DegradationDetector {
   private boolean measuring;
   private long lastEndNanos;
   private int consecutiveSlowCount;
+
+  /** Whether a timer has been late since the last series of measurements started. */
+  private boolean hasPaused;
 
   /** The longest delay of a link of this broker since the last series of measurements started. */
   private long linkDelayNanos;
@@ -106,6 +109,11 @@ public final class DegradationDetector {
     }
   }
 
+  /** A single probe misses pauses, because it follows a request and a ping of the running broker. */
+  public void recordTimerDelay(long delayNanos) {
+    hasPaused |= delayNanos >= Membership.MIN_SLOW_DELAY_NANOS;
+  }
+
   private void reportSlowLink(int followerId, long delayNanos) {
     Member follower = membership.findMember(followerId);
     if (follower != null
@@ -127,7 +135,7 @@ public final class DegradationDetector {
 
   private void startMeasurementIfDue() {
     long pauseNanos = clock.getNanoTime() - lastEndNanos;
-    boolean hasSlowLink = linkDelayNanos > 0;
+    boolean hasSeenDelay = linkDelayNanos > 0 || hasPaused;
     if (state.getDegradation() != null || panel.hasMajority(ObserverHistory::isUnconnectable)) {
       if (pauseNanos >= MEASUREMENT_PAUSE_NANOS) {
         measureBroker();
@@ -137,10 +145,10 @@ public final class DegradationDetector {
       startSeries();
       measureBroker();
     } else if (pauseNanos
-        >= (hasSlowLink ? SLOW_LINK_SCREENING_INTERVAL_NANOS : SCREENING_INTERVAL_NANOS)) {
+        >= (hasSeenDelay ? DELAY_SCREENING_INTERVAL_NANOS : SCREENING_INTERVAL_NANOS)) {
       startSeries();
       panel.screenBroker(
-          /* singleProbe= */ !hasSlowLink,
+          /* singleProbe= */ !hasSeenDelay,
           isSuspect -> {
             if (isSuspect) {
               measureBroker();
@@ -156,6 +164,7 @@ public final class DegradationDetector {
     consecutiveSlowCount = 0;
     toleratedLinkDelayNanos = (toleratedLinkDelayNanos + linkDelayNanos) / 2;
     linkDelayNanos = 0;
+    hasPaused = false;
     panel.clearSamples();
   }
 

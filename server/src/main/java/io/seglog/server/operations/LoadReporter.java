@@ -107,7 +107,15 @@ final class LoadReporter {
   /** Jitter keeps the timer out of phase with periodic work, which would bias the write delay. */
   private void scheduleSample() {
     long jitterNanos = broker.controlLoop().environment().random().nextLong(MAX_JITTER_NANOS);
-    broker.getEventLoop().schedule(INTERVAL_NANOS + jitterNanos, this::sampleLoad);
+    long dueNanos = clock.getNanoTime() + INTERVAL_NANOS + jitterNanos;
+    broker
+        .getEventLoop()
+        .schedule(
+            INTERVAL_NANOS + jitterNanos,
+            () -> {
+              degradationDetector.recordTimerDelay(clock.getNanoTime() - dueNanos);
+              sampleLoad();
+            });
   }
 
   private static final class SmoothedRate {

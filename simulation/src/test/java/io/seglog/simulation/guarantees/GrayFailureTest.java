@@ -150,6 +150,41 @@ class GrayFailureTest {
     assertThat(workload.fixture.sumCounter("degradations")).isZero();
   }
 
+  /** Without a link, only the screening can find it, which the broker requests while it runs. */
+  @Test
+  void degradesIdleBrokerThatRunsQuarterOfTheTimeWithinTenSeconds() {
+    var fixture = new ClusterFixture(4, settings -> settings);
+    fixture.runSeconds(20);
+    SimulatedBroker slowBroker = fixture.cluster.getBrokers().getLast();
+    for (int cycle = 0; cycle < 25 && fixture.sumCounter("degradations") == 0; cycle++) {
+      ClusterFixture.setPaused(List.of(slowBroker), true);
+      fixture.simulator.runFor(Duration.ofMillis(300));
+      ClusterFixture.setPaused(List.of(slowBroker), false);
+      fixture.simulator.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(ClusterFixture.getMetric(slowBroker, "degradations")).isEqualTo(1);
+    assertThat(fixture.sumCounter("degradations")).isEqualTo(1);
+  }
+
+  /** One range cannot be balanced, so the verdict follows once balancing has had its time. */
+  @Test
+  void degradesBusyLeaderOnlyAfterTenMeasurements() {
+    var workload = new Workload(6);
+    workload.runLoadOnFirstRange(5);
+    SimulatedBroker leader = workload.findBusiestLeader();
+    long initialCount = ClusterFixture.getMetric(leader, "degradation_measurements");
+
+    Fault.LINK_DELAY.injection.accept(leader);
+    for (int second = 0; second < 30 && workload.listDegradedIds().isEmpty(); second++) {
+      workload.runLoadOnFirstRange(1);
+    }
+
+    assertThat(workload.listDegradedIds()).containsExactly(leader.getId());
+    assertThat(ClusterFixture.getMetric(leader, "degradation_measurements") - initialCount)
+        .isBetween(10L, 12L);
+  }
+
   /** Each can be the other's only reference, so the second verdict may wait for a screening. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
@@ -157,7 +192,9 @@ class GrayFailureTest {
     var workload = new Workload(9);
     List<Integer> slowIds = List.of(datacenterIndex, datacenterIndex + 3);
     slowIds.forEach(id -> Fault.DISK.injection.accept(workload.listBrokers().get(id)));
-    workload.runLoad(20);
+    workload.runLoad(10);
+    assertThat(workload.listDegradedIds()).isNotEmpty();
+    workload.runLoad(10);
 
     assertThat(workload.listDegradedIds()).isEqualTo(slowIds);
   }
@@ -324,18 +361,27 @@ class GrayFailureTest {
     }
 
     void runLoad(int seconds) {
+      runLoad(seconds, RANGE_COUNT, VALUE_BYTES);
+    }
+
+    /** Writes 1.6 MB/s. */
+    void runLoadOnFirstRange(int seconds) {
+      runLoad(seconds, 1, 4 * VALUE_BYTES);
+    }
+
+    private void runLoad(int seconds, int rangeCount, int valueBytes) {
       for (int i = 0; i < seconds * RECORDS_PER_SECOND; i++) {
-        sendRecord(latenciesNanos);
+        sendRecord(latenciesNanos, rangeCount, valueBytes);
         fixture.simulator.runFor(
             Duration.ofNanos(TimeUnit.SECONDS.toNanos(1) / RECORDS_PER_SECOND));
       }
     }
 
-    private void sendRecord(List<Long> samples) {
+    private void sendRecord(List<Long> samples, int rangeCount, int valueBytes) {
       long startNanos = fixture.simulator.getNanoTime();
       producer.send(
-          ProducerRecord.of("load", new byte[VALUE_BYTES])
-              .withRangeIndex(fixture.simulator.getRandom().nextInt(RANGE_COUNT)),
+          ProducerRecord.of("load", new byte[valueBytes])
+              .withRangeIndex(fixture.simulator.getRandom().nextInt(rangeCount)),
           new SendCallback() {
             @Override
             public void onAcknowledged(RangeId rangeId, long offset) {
