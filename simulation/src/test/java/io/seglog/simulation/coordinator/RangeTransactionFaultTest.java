@@ -1,8 +1,10 @@
 package io.seglog.simulation.coordinator;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Isolation;
+import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.runtime.config.Settings;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -41,17 +44,23 @@ final class RangeTransactionFaultTest {
     HANDOVER,
     LEADER_CRASH,
     POWER_LOSS,
+    /** The following steps commit with one follower, which then recovers the segment alone. */
+    SOLE_FOLLOWER,
     TRIM,
     COMPACTION
   }
 
-  private final TransactionCluster cluster =
-      new TransactionCluster(
-          SEED, 5, Settings.DEFAULTS.withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
+  private TransactionCluster cluster;
 
   @ParameterizedTest
   @EnumSource
   void showsOnlyCommittedRecordsAfterFaultAtEachOffset(Fault fault) {
+    // Five voters keep their quorum without a leader and a follower.
+    cluster =
+        new TransactionCluster(
+            SEED,
+            fault == Fault.SOLE_FOLLOWER ? 9 : 5,
+            Settings.DEFAULTS.withValue(CompactionSettings.PRODUCER_DELAY, "0s"));
     for (int faultIndex = 0; faultIndex < STEPS.size(); faultIndex++) {
       // Each version has each role at every second offset, and the seed selects which.
       boolean isFirstVersion1 = (SEED + faultIndex) % 2 == 0;
@@ -77,6 +86,7 @@ final class RangeTransactionFaultTest {
     private final List<WireProducer> producers;
     private final List<SentValue> sent = new ArrayList<>();
     private int trimmedCount;
+    private @Nullable SimulatedBroker absentFollower;
 
     Run(Fault fault, int faultIndex, boolean isFirstVersion1) {
       this.fault = fault;
@@ -95,6 +105,9 @@ final class RangeTransactionFaultTest {
         if (index == faultIndex) {
           applyFault();
           verifyReaders();
+        }
+        if (fault == Fault.SOLE_FOLLOWER && index == Math.min(faultIndex + 2, STEPS.size() - 1)) {
+          failLeaderOfSoleFollower();
         }
       }
       verifyReaders();
@@ -155,6 +168,10 @@ final class RangeTransactionFaultTest {
         case HANDOVER -> probe.sealSegment(/* moves= */ true);
         case LEADER_CRASH -> cutPower(List.of(probe.getLeader()));
         case POWER_LOSS -> cutPower(cluster.shards.cluster.getBrokers());
+        case SOLE_FOLLOWER -> {
+          absentFollower = probe.getBroker(probe.describeRange().route().getFollowerIds(1));
+          stopBroker(absentFollower);
+        }
         case TRIM -> {
           probe.sealSegment(/* moves= */ false);
           probe.trimRange(probe.findEndOffset(Isolation.READ_UNCOMMITTED));
@@ -165,6 +182,26 @@ final class RangeTransactionFaultTest {
           compactRange();
         }
       }
+    }
+
+    private void failLeaderOfSoleFollower() {
+      Route route = probe.describeRange().route();
+      SimulatedBroker absent = requireNonNull(absentFollower);
+      assertThat(route.getFollowerIdsList()).contains(absent.getId());
+      SimulatedBroker leader = probe.getLeader();
+      stopBroker(leader);
+      assertThat(probe.describeRange().route().getEpoch()).isGreaterThan(route.getEpoch());
+      verifyReaders();
+
+      List.of(leader, absent).forEach(SimulatedBroker::startIfStopped);
+      cluster.shards.awaitHealth();
+    }
+
+    /** The producers have no request timeout, after which a client would disconnect. */
+    private void stopBroker(SimulatedBroker broker) {
+      broker.getMachine().cutPower();
+      producers.forEach(WireProducer::closeConnections);
+      cluster.shards.runSeconds(4);
     }
 
     private void cutPower(List<SimulatedBroker> brokers) {
