@@ -63,4 +63,10 @@ with no lost, torn, repeated or aborted record visible, and the right offsets. T
 **Left as it is.** A native fetch that returns the committed offset while another is pending is not wrong: the pending one may still abort, and native members deliver at least once.
 A group's session does not count offsets that only transactions have committed, so in an outage of the topic's shard it keeps its assignment, as for a range without an offset.
 
-**Not checked:** recovery of two acceptor shards under open transactions, and a tenant's forged requests beyond InitProducerId on a secured cluster, whose checks were only read.
+**Not checked:** recovery of two acceptor shards under open transactions.
+
+## Forged requests
+
+`ForgedTransactionTest` sends every transactional request, and markers, with another tenant's producer id and epoch. All were refused while the transaction was open in the range. But a *plain* batch with that id, in a
+range that the id had not written, was stored. The owner's first version 2 batch there had the same sequence, and was acknowledged as its retry, so its transaction would have committed without it.
+Version 1 already refused a retry of a batch before the transaction, and both do now. A range cannot refuse the plain batch itself, because idempotent producers have random ids.

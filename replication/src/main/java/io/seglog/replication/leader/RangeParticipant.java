@@ -14,7 +14,6 @@ import io.seglog.protocol.record.ControlRecord;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
-import io.seglog.replication.TransactionMode;
 import io.seglog.replication.producer.Transaction;
 import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.loop.FanOut;
@@ -208,11 +207,10 @@ final class RangeParticipant {
     if (refusal == null && !batch.isTransactional()) {
       return segment.tryAppendRecords(batch, options, listener, tag);
     }
-    if (refusal == null
-        && open != null
-        && !batch.isControl()
-        && options.transactionMode() == TransactionMode.VERSION_1) {
-      refusal = TransactionValidator.validateSequence(batch, open, segment.getProducers());
+    if (refusal == null && !batch.isControl()) {
+      refusal =
+          TransactionValidator.validateSequence(
+              batch, options.transactionMode(), open, segment.getProducers());
     }
     if (refusal == null && latest == null && table.isFull()) {
       if (checkExpiredEntries()) {

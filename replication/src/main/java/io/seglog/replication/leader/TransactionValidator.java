@@ -73,19 +73,21 @@ final class TransactionValidator {
   }
 
   /**
-   * Refuses a batch that has the sequence of an earlier transaction's batch. KafkaJS gives the
-   * sequence of a failed batch to other records, which a duplicate's answer would lose.
+   * Refuses a batch that has the sequence of a batch before its transaction, because a duplicate's
+   * answer would lose its records. KafkaJS gives the sequence of a failed batch to other records,
+   * and another client may have sent a plain batch with this producer id.
    */
   static @Nullable Failure validateSequence(
-      BatchView batch, Transaction open, ProducerTable producers) {
+      BatchView batch, TransactionMode mode, @Nullable Transaction open, ProducerTable producers) {
     SequenceStatus status = producers.checkSequence(batch, Long.MAX_VALUE);
-    return status == SequenceStatus.OLD_RETRY
+    return (status == SequenceStatus.OLD_RETRY
+                && (open == null || mode == TransactionMode.VERSION_1))
             || (status == SequenceStatus.RETRY
-                && producers.getOriginalOffset(batch) < open.getFirstOffset())
+                && (open == null || producers.getOriginalOffset(batch) < open.getFirstOffset()))
         ? createFailure(
             ErrorCode.INVALID_TRANSACTION_STATE,
             batch,
-            "sequence=" + batch.getBaseSequence() + " is that of a batch of an earlier transaction")
+            "sequence=" + batch.getBaseSequence() + " is that of a batch before the transaction")
         : null;
   }
 

@@ -24,10 +24,12 @@ final class RecoveryScheduleTest {
   void removesWaitingReplicasWhoseSoleMarkHasChanged() {
     var startedIds = new ArrayList<SegmentId>();
     var schedule = new RecoverySchedule(context, startedIds::add);
-    context.ticker().addTask(() -> {
-      schedule.onTick();
-      return true;
-    });
+    context
+        .ticker()
+        .addTask(() -> {
+          schedule.onTick();
+          return true;
+        });
     context.ticker().requestTick();
     TopicId topicId = cluster.getShard().createTopic(RANGE_COUNT);
     List<FollowerReplica> replicas =

@@ -117,7 +117,8 @@ record PolicyPeers(RpcNode rpc, MembershipService membership, StoredPolicy polic
         results -> {
           List<Answer> answers =
               results.stream().filter(Result::isSuccess).map(Result::getValue).toList();
-          boolean isUnused = !isPolicyUsed() && answers.stream().allMatch(answer -> answer.page.getIsUnused());
+          boolean isUnused =
+              !isPolicyUsed() && answers.stream().allMatch(answer -> answer.page.getIsUnused());
           List<Answer> copies =
               answers.stream().filter(answer -> isUnused || answer.page.hasState()).toList();
           if (copies.size() <= (needsMajority ? sample.size() / 2 : 0)) {

@@ -109,7 +109,9 @@ public final class DegradationDetector {
     }
   }
 
-  /** A single probe misses pauses, because it follows a request and a ping of the running broker. */
+  /**
+   * A single probe misses pauses, because it follows a request and a ping of the running broker.
+   */
   public void recordTimerDelay(long delayNanos) {
     hasPaused |= delayNanos >= Membership.MIN_SLOW_DELAY_NANOS;
   }

@@ -161,7 +161,9 @@ final class TcpStream {
         break;
       }
       byte[] payload = packet.payload();
-      if (payload != null && getReceiverInterface().isNarrow() && !packet.equals(transferredPacket)) {
+      if (payload != null
+          && getReceiverInterface().isNarrow()
+          && !packet.equals(transferredPacket)) {
         transferredPacket = packet;
         arrivalScheduled = true;
         getReceiverInterface().transferFrame(this, payload.length);

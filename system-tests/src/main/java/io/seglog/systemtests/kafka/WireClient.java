@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import javax.net.SocketFactory;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -33,8 +34,12 @@ public final class WireClient implements AutoCloseable {
   }
 
   public WireClient(Address address, Duration readTimeout) {
+    this(address, readTimeout, SocketFactory.getDefault());
+  }
+
+  public WireClient(Address address, Duration readTimeout, SocketFactory socketFactory) {
     try {
-      socket = new Socket(address.host(), address.port());
+      socket = socketFactory.createSocket(address.host(), address.port());
       socket.setSoTimeout((int) readTimeout.toMillis());
       socket.setTcpNoDelay(true);
     } catch (IOException e) {
@@ -65,7 +70,7 @@ public final class WireClient implements AutoCloseable {
     return receiveResponse();
   }
 
-  void sendRequest(ApiMessage request, int version) {
+  public void sendRequest(ApiMessage request, int version) {
     var header =
         new RequestHeader(
             ApiKeys.forId(request.apiKey()), (short) version, "test", nextCorrelationId++);
@@ -89,7 +94,7 @@ public final class WireClient implements AutoCloseable {
     return readResponse().data();
   }
 
-  private AbstractResponse readResponse() {
+  public AbstractResponse readResponse() {
     return AbstractResponse.parseResponse(receiveFrame(), pendingHeaders.remove());
   }
 
