@@ -25,6 +25,11 @@ final class BulkFileTest {
   /** A round has two large batches, so this many fill a file. */
   private static final int ROUNDS_PER_FILE = 16;
 
+  // Kafka's Java producer fills its default batch of 16 KiB with whole records.
+  private static final int KAFKA_BATCH_BYTES = 15_000;
+  private static final int KAFKA_SEGMENT_COUNT = 12;
+  private static final int KAFKA_ROUND_COUNT = 200;
+
   private StoreFixture fixture = openStore(1);
 
   @ParameterizedTest(name = "hasSmallBatches={0}")
@@ -43,6 +48,26 @@ final class BulkFileTest {
     // The catalog has no entry for the last complete file.
     assertThat(fixture.getMetric("written_bytes")).isLessThan(5L * FILE_BYTES);
     assertContents(8 * ROUNDS_PER_FILE, hasSmallBatches);
+  }
+
+  @Test
+  void writesDefaultKafkaBatchesOnceAndFreesThemIfSpaceIsLow() {
+    fixture.appendRounds(KAFKA_ROUND_COUNT, KAFKA_SEGMENT_COUNT, KAFKA_BATCH_BYTES);
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+
+    assertThat((double) fixture.getMetric("written_bytes") / fixture.getMetric("appended_bytes"))
+        .isLessThan(1.05);
+
+    long usedBytes = fixture.disk.getUsedBytes();
+    long deletedBytes = fixture.getSegment(5).getSizeBytes();
+    fixture.disk.limitFreeBytes(20L * FILE_BYTES);
+    fixture.store.deleteSegment(fixture.getSegment(5));
+    fixture.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(usedBytes - fixture.disk.getUsedBytes()).isGreaterThan(deletedBytes * 9 / 10);
+    fixture.restartAfterPowerLoss();
+    fixture.assertContents(4, KAFKA_ROUND_COUNT);
+    fixture.assertContents(6, KAFKA_ROUND_COUNT);
   }
 
   @Test

@@ -59,7 +59,7 @@ final class SortingTest {
             .withValue(StorageSettings.FILE_BYTES, "4MiB")
             .withValue(StorageSettings.RESERVED_BYTES, "64MiB");
     fixture.disk.setLatency(Duration.ofMillis(6), Duration.ofMillis(6));
-    fixture.openStore().appendRounds(600, SEGMENT_COUNT, 20_000);
+    fixture.openStore().appendRounds(600, 2 * SEGMENT_COUNT, 10_000);
 
     assertThat(fixture.getMetric("cleaner_passes")).isGreaterThanOrEqualTo(4);
     assertThat(fixture.getMetric("read_bytes")).isZero();
@@ -74,7 +74,7 @@ final class SortingTest {
             .withValue(StorageSettings.CACHE_BYTES, "32MiB")
             .withValue(StorageSettings.FILE_BYTES, "4MiB")
             .withValue(StorageSettings.RESERVED_BYTES, "64MiB");
-    fixture.openStore().appendRounds(1600, 2, 20_000);
+    fixture.openStore().appendRounds(3200, 2, 10_000);
     fixture.simulator.runFor(Duration.ofSeconds(1));
 
     assertThat((double) fixture.getMetric("written_bytes") / fixture.getMetric("appended_bytes"))
@@ -83,7 +83,7 @@ final class SortingTest {
     fixture.simulator.runFor(Duration.ofSeconds(20));
 
     assertThat(fixture.listFiles(".pack")).isNotEmpty();
-    fixture.assertContents(1, 1600);
+    fixture.assertContents(1, 3200);
   }
 
   @Test

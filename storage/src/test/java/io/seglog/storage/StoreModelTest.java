@@ -241,7 +241,7 @@ final class StoreModelTest {
   private ModelSegment appendBatch(StoredSegment segment, ModelSegment expected) {
     int valueBytes =
         hasBulkSegments && segment.getSegmentId().rangeId().index() < 2
-            ? random.nextInt(20_000, 40_000)
+            ? random.nextInt(10_000, 40_000)
             : random.nextInt(random.nextInt(100) == 0 ? 40_000 : 400);
     byte[] batch =
         fixture.createBatch(

@@ -22,10 +22,10 @@ public record Frame(Header header, List<Chunk> chunks, int endPosition) {
   public static final int MAX_CHUNK_BYTES = 64 << 10;
 
   /**
-   * From this mean size on, chunks are read and freed efficiently wherever they are.
-   * journal/storage-data-path.md has the measurements.
+   * From this mean size on, sorting chunks costs more than it saves their readers. A full default
+   * batch of Kafka's Java producer reaches it. journal/bulk-appends.md has the measurements.
    */
-  public static final int LARGE_CHUNK_BYTES = 32 << 10;
+  public static final int LARGE_CHUNK_BYTES = 12 << 10;
 
   static final int MAGIC = 0x53474c44;
   static final int VERSION = 2;
