@@ -98,7 +98,8 @@ public final class AdminCore {
     var request =
         CreateTopic.newBuilder()
             .setName(name)
-            .setTopicId(TopicId.generate(name, environment.random()).toKey())
+            .setTopicId(
+                TopicId.generate(name, environment.random()).balanceLoops(rangeCount).toKey())
             .setRangeCount(rangeCount)
             .addAllConfigOverrides(encodeConfig(config));
     changeTopic(

@@ -173,14 +173,18 @@ public record TopicCreator(AdminOperations operations) {
 
   private CreateTopic planCreation(CreatableTopic request) {
     AdapterContext context = operations.context();
+    int rangeCount =
+        request.numPartitions() > 0
+            ? request.numPartitions()
+            : context.getSettings().getValue(KafkaSettings.DEFAULT_PARTITION_COUNT);
+    TopicId topicId =
+        TopicId.generate(request.name(), context.getEnvironment().random())
+            .balanceLoops(rangeCount);
     var creation =
         CreateTopic.newBuilder()
             .setName(request.name())
-            .setTopicId(TopicId.generate(request.name(), context.getEnvironment().random()).toKey())
-            .setRangeCount(
-                request.numPartitions() > 0
-                    ? request.numPartitions()
-                    : context.getSettings().getValue(KafkaSettings.DEFAULT_PARTITION_COUNT));
+            .setTopicId(topicId.toKey())
+            .setRangeCount(rangeCount);
     request
         .configs()
         .forEach(config ->

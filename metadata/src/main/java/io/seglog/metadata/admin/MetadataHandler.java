@@ -91,7 +91,8 @@ public final class MetadataHandler {
   private static CreateTopic deriveTopicId(CreateTopic request) {
     TopicId topicId =
         TopicId.fromKey(request.getTopicId())
-            .derive(request.getName(), request.getIssuedAtMillis());
+            .derive(request.getName(), request.getIssuedAtMillis())
+            .balanceLoops(request.getRangeCount());
     return request.toBuilder().setTopicId(topicId.toKey()).build();
   }
 
