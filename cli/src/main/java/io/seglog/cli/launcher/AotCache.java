@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /**
  * The JVM's ahead-of-time cache of a cluster directory. It holds the broker's loaded and linked
  * classes, so brokers start faster, share that memory, and load no class during their first
- * failover.
+ * failover. A small node also compiles the training's methods at its start instead of under load.
  */
 final class AotCache {
   /** With fewer brokers, the shared memory does not justify the training run. */
@@ -58,16 +58,18 @@ final class AotCache {
   }
 
   /** Returns the options that make a JVM use the cache, or none if it is missing or stale. */
-  List<String> getJvmOptions() {
-    // Relocation would write to the mapped pages, which makes them private to each process.
-    return isCurrent()
-        ? List.of(
-            "-XX:AOTCache=" + file,
-            "-XX:+UnlockDiagnosticVMOptions",
-            "-XX:ArchiveRelocationMode=0",
-            // The replay serves the optimizing compiler, and takes a thread.
-            "-XX:-AOTReplayTraining")
-        : List.of();
+  List<String> getJvmOptions(boolean isSmallNode) {
+    if (!isCurrent()) {
+      return List.of();
+    }
+    return List.of(
+        "-XX:AOTCache=" + file,
+        "-XX:+UnlockDiagnosticVMOptions",
+        "-XX:+UnlockExperimentalVMOptions",
+        // Relocation would write to the mapped pages, which makes them private to each process.
+        "-XX:ArchiveRelocationMode=0",
+        // The training is too short for the profiles that the optimizing compiler needs.
+        isSmallNode ? "-XX:+AOTCompileEagerly" : "-XX:-AOTReplayTraining");
   }
 
   /** Creates the cache if enough brokers are about to start. They also run without it. */

@@ -74,8 +74,11 @@ public final class BrokerProcesses {
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(createMarkerOption(broker));
-    command.addAll(new AotCache(Path.of(broker.configFile()).resolveSibling(".")).getJvmOptions());
-    command.addAll(JvmSizing.detectHost().createJvmOptions(options, state.brokers().size()));
+    JvmSizing sizing = JvmSizing.detectHost();
+    command.addAll(
+        new AotCache(Path.of(broker.configFile()).resolveSibling("."))
+            .getJvmOptions(sizing.isSmallNode(options, state.brokers().size())));
+    command.addAll(sizing.createJvmOptions(options, state.brokers().size()));
     command.addAll(List.of(BrokerMain.class.getName(), broker.configFile()));
     var builder =
         new ProcessBuilder(command)

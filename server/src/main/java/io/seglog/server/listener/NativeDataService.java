@@ -22,6 +22,9 @@ public final class NativeDataService {
   /** Pushes may wait longer than appends, because no producer waits for them. */
   private static final long MAX_PUSH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
+  /** Raises that limit, since a pause that is shorter than a round saves no frame. */
+  private static final int ROUNDS_PER_PUSH_INTERVAL = 6;
+
   private final Executor pushExecutor;
   private final DataLoopContext context;
   private final RangeLeaders leaders;
@@ -41,7 +44,10 @@ public final class NativeDataService {
             Pacer.createForReads(
                 context.environment(),
                 2 * context.settings().getValue(ReplicationSettings.FRAME_INTERVAL),
-                MAX_PUSH_INTERVAL_NANOS));
+                Math.max(
+                    MAX_PUSH_INTERVAL_NANOS,
+                    ROUNDS_PER_PUSH_INTERVAL
+                        * context.settings().getValue(ReplicationSettings.ROUND_LIMIT))));
     counters = new ListenerCounters(context.rpc());
     subscriptionBudget =
         new SubscriptionBudget(
