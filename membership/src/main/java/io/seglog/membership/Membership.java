@@ -46,13 +46,19 @@ public interface Membership {
     return listMembers().size();
   }
 
+  /** Returns the number of members that are not dead. */
+  default int getLiveCount() {
+    return getView(MemberViews.LIVE).size();
+  }
+
   default <T> T getView(MemberView<T> view) {
     return view.computation().apply(this);
   }
 
   /** Returns whether most of the members that are not lost are not dead. */
   default boolean hasLiveMajority() {
-    return 2 * getView(MemberViews.LIVE).size() > getView(MemberViews.CURRENT).size();
+    int liveCount = getLiveCount();
+    return 2 * liveCount > getMemberCount() || 2 * liveCount > getView(MemberViews.CURRENT).size();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.seglog.runtime.simulated.Simulator;
 import io.seglog.simulation.locality.LocalityCommand;
 import io.seglog.simulation.mutation.MutantClassLoader;
 import io.seglog.simulation.mutation.Mutation;
+import io.seglog.simulation.scale.ScaleCommand;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +29,7 @@ import picocli.CommandLine.Parameters;
 /** The command line of {@code bin/simulate}. */
 @Command(
     name = "simulate",
-    subcommands = LocalityCommand.class,
+    subcommands = {LocalityCommand.class, ScaleCommand.class},
     description = "Runs seeded simulations of whole clusters under faults.",
     showDefaultValues = true)
 public final class SimulateCommand implements Callable<Integer> {
@@ -103,25 +104,6 @@ public final class SimulateCommand implements Callable<Integer> {
       }
     }
     return allDetected ? 0 : 1;
-  }
-
-  @Command(
-      name = "rack-loss",
-      description = "Silences one rack of a large cluster during a burst of topic creations.")
-  void simulateRackLoss(
-      @Option(
-              names = "--brokers",
-              paramLabel = "N",
-              defaultValue = "4000",
-              description = "The number of brokers.")
-          int brokerCount,
-      @Option(
-              names = "--topics",
-              paramLabel = "N",
-              defaultValue = "400000",
-              description = "The number of topics, of 12 ranges each.")
-          int topicCount) {
-    new RackLossSimulation(firstSeed, brokerCount, topicCount, System.out).runSimulation();
   }
 
   @Command(name = "replay", description = "Runs one seed, and logs with virtual time and thread.")

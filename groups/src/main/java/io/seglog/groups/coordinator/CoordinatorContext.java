@@ -2,7 +2,6 @@ package io.seglog.groups.coordinator;
 
 import io.seglog.groups.query.ShardAccess;
 import io.seglog.groups.store.GroupShards;
-import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.offsets.OffsetSession;
 import io.seglog.protocol.Failures;
@@ -70,7 +69,7 @@ record CoordinatorContext(
         shards.environment().eventLoop(),
         () -> {
           brokerChangeNanos.set(clock.getNanoTime());
-          groupShards.recordLiveBrokers(() -> membership.getView(MemberViews.LIVE).size());
+          groupShards.recordLiveBrokers(membership::getLiveCount);
         });
     return new CoordinatorContext(
         shards,

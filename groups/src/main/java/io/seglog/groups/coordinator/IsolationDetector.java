@@ -58,7 +58,7 @@ public final class IsolationDetector {
       connectedSinceNanos = environment.clock().getNanoTime();
     }
     isIsolated =
-        shardMap.listShards().stream().noneMatch(this::hasLiveQuorum) && !hasLiveMajority();
+        !hasLiveMajority() && shardMap.listShards().stream().noneMatch(this::hasLiveQuorum);
     if (isIsolated && !wasIsolated) {
       listeners.forEach(Runnable::run);
     }

@@ -2,6 +2,7 @@ package io.seglog.membership.placement;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.membership.VersionedCache;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.BrokerInfo;
 import java.util.ArrayList;
@@ -39,13 +40,14 @@ final class Topology {
 
   private final List<BrokerInfo> brokers;
   private final List<List<BrokerInfo>> rings;
-  private final FailureDomains failureDomains;
+  private final VersionedCache<FailureDomains> failureDomains;
   private final Function<BrokerInfo, String> domainFunction;
   private final Map<Integer, PeerSet> peerSetsById = new ConcurrentHashMap<>();
 
   Topology(List<BrokerInfo> unorderedBrokers) {
     brokers = unorderedBrokers.stream().sorted(RING_ORDER).toList();
-    failureDomains = new FailureDomains(brokers);
+    // While brokers join, most topologies serve only to find the local peers.
+    failureDomains = new VersionedCache<>(() -> 0, () -> new FailureDomains(brokers));
     domainFunction =
         countDistinct(BrokerInfo::getDatacenter) == 1
                 && countDistinct(BrokerInfo::getRack) <= MAX_RACK_RING_COUNT
@@ -67,7 +69,7 @@ final class Topology {
   }
 
   FailureDomains getFailureDomains() {
-    return failureDomains;
+    return failureDomains.getValue();
   }
 
   /** Returns the brokers of all domains in hash order. */

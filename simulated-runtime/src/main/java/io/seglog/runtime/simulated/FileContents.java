@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** The bytes of a file, as immutable blocks that copies share. Blocks of zeros use no memory. */
+/**
+ * The bytes of a file, as immutable blocks that copies share. A block may omit its trailing zeros.
+ */
 @SuppressWarnings("ReferenceEquality") // Marker blocks differ only in identity.
 final class FileContents {
   /** Marks a bad sector. It is compared by identity. */
@@ -42,8 +44,12 @@ final class FileContents {
     return sizeBytes - holeCount * BLOCK_SIZE_BYTES;
   }
 
-  /** Returns the block that contains {@code position}. The caller must not modify it. */
-  byte[] getBlock(long position) {
+  /** Returns a copy of the whole block that contains {@code position}. */
+  byte[] copyBlock(long position) {
+    return Arrays.copyOf(getBlock(position), BLOCK_SIZE_BYTES);
+  }
+
+  private byte[] getBlock(long position) {
     return position < (long) blocks.size() * BLOCK_SIZE_BYTES
         ? blocks.get((int) (position / BLOCK_SIZE_BYTES))
         : ZERO_BLOCK;
@@ -56,9 +62,10 @@ final class FileContents {
       source.position(source.position() + length);
       return ZERO_BLOCK;
     }
-    byte[] block = getBlock(position).clone();
+    byte[] block = copyBlock(position);
     source.get(block, (int) (position % BLOCK_SIZE_BYTES), length);
-    return block;
+    int dataBytes = countDataBytes(block);
+    return dataBytes == BLOCK_SIZE_BYTES ? block : Arrays.copyOf(block, dataBytes);
   }
 
   /** Replaces the block that contains {@code position}, and extends the file to include it. */
@@ -96,7 +103,10 @@ final class FileContents {
       int offset = (int) (position % BLOCK_SIZE_BYTES);
       int length = Math.min(destination.remaining(), BLOCK_SIZE_BYTES - offset);
       length = (int) Math.min(length, sizeBytes - position);
-      destination.put(getBlock(position), offset, length);
+      byte[] block = getBlock(position);
+      int storedBytes = Math.clamp((long) block.length - offset, 0, length);
+      destination.put(block, Math.min(offset, block.length), storedBytes);
+      destination.put(ZERO_BLOCK, 0, length - storedBytes);
       position += length;
     }
     return (int) (position - startPosition);
@@ -104,7 +114,7 @@ final class FileContents {
 
   void truncate(long newSizeBytes) {
     if (newSizeBytes < sizeBytes) {
-      byte[] lastBlock = getBlock(newSizeBytes).clone();
+      byte[] lastBlock = copyBlock(newSizeBytes);
       Arrays.fill(lastBlock, (int) (newSizeBytes % BLOCK_SIZE_BYTES), BLOCK_SIZE_BYTES, (byte) 0);
       setBlock(newSizeBytes, lastBlock);
       blocks.subList((int) Math.ceilDiv(newSizeBytes, BLOCK_SIZE_BYTES), blocks.size()).clear();
@@ -115,7 +125,7 @@ final class FileContents {
 
   void flipBit(long position, int bitIndex) {
     if (position < sizeBytes && getBlock(position) != UNREADABLE_BLOCK) {
-      byte[] block = getBlock(position).clone();
+      byte[] block = copyBlock(position);
       block[(int) (position % BLOCK_SIZE_BYTES)] ^= (byte) (1 << bitIndex);
       setBlock(position, block);
     }
@@ -125,16 +135,22 @@ final class FileContents {
   long chooseDataPosition(RandomGenerator random) {
     int[] blockIndexes =
         IntStream.range(0, blocks.size())
-            .filter(index -> !Arrays.equals(blocks.get(index), ZERO_BLOCK))
+            .filter(index -> countDataBytes(blocks.get(index)) > 0)
             .toArray();
     if (blockIndexes.length == 0) {
       return -1;
     }
     int blockIndex = blockIndexes[random.nextInt(blockIndexes.length)];
-    int dataBytes = BLOCK_SIZE_BYTES;
-    while (blocks.get(blockIndex)[dataBytes - 1] == 0) {
+    return (long) blockIndex * BLOCK_SIZE_BYTES
+        + random.nextInt(countDataBytes(blocks.get(blockIndex)));
+  }
+
+  /** Returns the length of {@code block} without its trailing zeros. */
+  private static int countDataBytes(byte[] block) {
+    int dataBytes = block.length;
+    while (dataBytes > 0 && block[dataBytes - 1] == 0) {
       dataBytes--;
     }
-    return (long) blockIndex * BLOCK_SIZE_BYTES + random.nextInt(dataBytes);
+    return dataBytes;
   }
 }

@@ -140,10 +140,11 @@ final class Inode {
     if (change.block() == null) {
       return change;
     }
-    byte[] block = durable.getBlock(change.endPosition() - 1).clone();
+    byte[] block = durable.copyBlock(change.endPosition() - 1);
+    byte[] newBlock = Arrays.copyOf(change.block(), BLOCK_SIZE_BYTES);
     for (int offset = 0; offset < BLOCK_SIZE_BYTES; offset += SECTOR_SIZE_BYTES) {
       if (random.nextBoolean()) {
-        System.arraycopy(change.block(), offset, block, offset, SECTOR_SIZE_BYTES);
+        System.arraycopy(newBlock, offset, block, offset, SECTOR_SIZE_BYTES);
       }
     }
     return new Change(change.endPosition(), block);

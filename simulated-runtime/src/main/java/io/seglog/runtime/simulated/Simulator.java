@@ -24,9 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class Simulator {
   private static final Duration RESULT_TIMEOUT = Duration.ofMinutes(5);
 
+  private static final long MAX_SHORT_DELAY_NANOS = 10_000_000;
+
   private final long seed;
   private final SplittableRandom random;
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  // Most events are due within microseconds, and should not sift through all pending timeouts.
+  private final PriorityQueue<Event> shortEvents = new PriorityQueue<>();
+  private final PriorityQueue<Event> longEvents = new PriorityQueue<>();
+
   private final Queue<Runnable> failureReports = new ArrayDeque<>();
   private final SimulatedNetwork network;
   private long nanoTime;
@@ -97,6 +102,7 @@ public final class Simulator {
     long deadlineNanos = nanoTime + timeout.toNanos();
     runFailureReports();
     while (!condition.getAsBoolean()) {
+      PriorityQueue<Event> events = selectNextQueue();
       Event event = events.peek();
       if (event == null || event.timeNanos > deadlineNanos) {
         nanoTime = deadlineNanos;
@@ -124,7 +130,7 @@ public final class Simulator {
   Cancellable scheduleNanos(long delayNanos, Runnable action) {
     long timeNanos = nanoTime + Math.clamp(delayNanos, 0, Long.MAX_VALUE - nanoTime);
     var event = new Event(timeNanos, scheduledEventCount++, action);
-    events.add(event);
+    (delayNanos <= MAX_SHORT_DELAY_NANOS ? shortEvents : longEvents).add(event);
     return event;
   }
 
@@ -154,6 +160,13 @@ public final class Simulator {
   /** Runs {@code report} outside the simulated code, which could catch what it throws. */
   void reportAfterEvent(Runnable report) {
     failureReports.add(report);
+  }
+
+  private PriorityQueue<Event> selectNextQueue() {
+    return longEvents.isEmpty()
+            || (!shortEvents.isEmpty() && shortEvents.element().compareTo(longEvents.element()) < 0)
+        ? shortEvents
+        : longEvents;
   }
 
   private void runFailureReports() {
