@@ -38,19 +38,26 @@ final class Topology {
   private static final Comparator<BrokerInfo> RING_ORDER =
       Comparator.comparingLong(broker -> Hashes.mixBits(broker.getBrokerId()));
 
-  private final List<BrokerInfo> brokers;
+  private record HashedBroker(long hash, BrokerInfo broker) {}
+
+private final List<BrokerInfo> brokers;
   private final List<List<BrokerInfo>> rings;
   private final VersionedCache<FailureDomains> failureDomains;
   private final Function<BrokerInfo, String> domainFunction;
   private final Map<Integer, PeerSet> peerSetsById = new ConcurrentHashMap<>();
 
   Topology(List<BrokerInfo> unorderedBrokers) {
-    brokers = unorderedBrokers.stream().sorted(RING_ORDER).toList();
+    // Each join rebuilds the topology, so the sort should not load the brokers at each comparison.
+    brokers =
+        unorderedBrokers.stream()
+            .map(broker -> new HashedBroker(Hashes.mixBits(broker.getBrokerId()), broker))
+            .sorted(Comparator.comparingLong(HashedBroker::hash))
+            .map(HashedBroker::broker)
+            .toList();
     // While brokers join, most topologies serve only to find the local peers.
     failureDomains = new VersionedCache<>(() -> 0, () -> new FailureDomains(brokers));
     domainFunction =
-        countDistinct(BrokerInfo::getDatacenter) == 1
-                && countDistinct(BrokerInfo::getRack) <= MAX_RACK_RING_COUNT
+        hasAtMost(1, BrokerInfo::getDatacenter) && hasAtMost(MAX_RACK_RING_COUNT, BrokerInfo::getRack)
             ? BrokerInfo::getRack
             : BrokerInfo::getDatacenter;
     rings =
@@ -119,8 +126,8 @@ final class Topology {
     return domainFunction.apply(ring.getFirst()).equals(domainFunction.apply(broker));
   }
 
-  private long countDistinct(Function<BrokerInfo, String> attribute) {
-    return brokers.stream().map(attribute).distinct().count();
+  private boolean hasAtMost(int valueCount, Function<BrokerInfo, String> attribute) {
+    return brokers.stream().map(attribute).distinct().limit(valueCount + 1L).count() <= valueCount;
   }
 
   private static int findRank(List<BrokerInfo> ring, BrokerInfo broker) {

@@ -1,5 +1,6 @@
 package io.seglog.metadata.admin;
 
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.ClientMethods;
@@ -29,7 +30,9 @@ final class ClusterTimeRequest {
   /** A peer within this offset confirms the local clock, so the other one is not awaited. */
   private static final long MAX_CONFIRMING_OFFSET_MILLIS = 1000;
 
-  private final RpcNode rpc;
+  private static final MemberView<List<Member>> PEERS = new MemberView<>(MemberView.Scope.LIVENESS, ClusterTimeRequest::selectPeers);
+
+private final RpcNode rpc;
   private final RpcCall<Empty, PingResponse> call;
   private final Clock clock;
   private final List<Long> offsetsMillis = new ArrayList<>(List.of(0L));
@@ -42,7 +45,7 @@ final class ClusterTimeRequest {
   }
 
   void pingPeers(Membership membership) {
-    List<Member> peers = selectPeers(membership);
+    List<Member> peers = membership.getView(PEERS);
     if (peers.size() < PEER_COUNT) {
       sendTime(0);
       return;

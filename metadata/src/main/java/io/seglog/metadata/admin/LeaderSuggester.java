@@ -1,5 +1,6 @@
 package io.seglog.metadata.admin;
 
+import io.seglog.protocol.Searches;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
@@ -139,13 +140,8 @@ public final class LeaderSuggester {
     List<Member> candidates = listCandidates();
     return new TopicRun(
         runId,
-        candidates.stream()
-            .map(Member::getBrokerId)
-            .sorted(
-                Comparator.comparingLong(
-                    id -> Hashes.computeRendezvousScore(Hashes.mixBits(runId), id)))
-            .limit(TopicRun.computeLeaderCount(candidates.size()))
-            .toList(),
+Searches.findSmallest(candidates, TopicRun.computeLeaderCount(candidates.size()),
+ Comparator.comparingLong(member -> Hashes.computeRendezvousScore(Hashes.mixBits(runId), member.getBrokerId()))).stream().map(Member::getBrokerId).toList(),
         random);
   }
 

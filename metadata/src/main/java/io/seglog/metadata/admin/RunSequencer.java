@@ -1,5 +1,6 @@
 package io.seglog.metadata.admin;
 
+import io.seglog.protocol.Searches;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
@@ -91,8 +92,7 @@ final class RunSequencer {
         member -> weightsByBroker.getOrDefault(member.getBrokerId(), 0);
     List<Member> candidates = membership.getView(MemberViews.ACCEPTING_LOAD);
     List<Integer> leaderIds =
-        candidates.stream()
-            .sorted(
+        Searches.findSmallest(candidates, TopicRun.computeLeaderCount(candidates.size()),
                 Comparator.<Member>comparingInt(
                         member -> getWeight.applyAsInt(member) / FULL_WEIGHT)
                     .thenComparing(member -> !member.info().getDatacenter().equals(datacenter))
@@ -100,7 +100,7 @@ final class RunSequencer {
                     .thenComparingLong(
                         member -> lastRunIndexesByBroker.getOrDefault(member.getBrokerId(), 0L))
                     .thenComparingLong(member -> Hashes.mixBits(member.getBrokerId())))
-            .limit(TopicRun.computeLeaderCount(candidates.size()))
+            .stream()
             .map(Member::getBrokerId)
             .toList();
     runIndex++;

@@ -1,5 +1,6 @@
 package io.seglog.metadata.leader;
 
+import io.seglog.protocol.Searches;
 import io.seglog.membership.Member;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.Range;
@@ -103,14 +104,17 @@ final class RangeLeaderAssigner {
         .forEach(leaderIds::add);
     int failedId = topic.getRange(rangeIndexes[0]).getLeaderId();
     if (leaderIds.size() < MIN_SUCCESSOR_COUNT) {
-      context.membership().listMembers().stream()
-          .map(Member::getBrokerId)
-          .filter(brokerId ->
-              !leaderIds.contains(brokerId) && isUsable(brokerId, unreachableIds, isEligible))
-          .sorted(Comparator.comparingLong(id -> Hashes.mixBits(id + Hashes.mixBits(failedId))))
-          .limit(MIN_SUCCESSOR_COUNT - leaderIds.size())
-          .toList()
-          .forEach(leaderIds::add);
+      List<Integer> candidateIds =
+          context.membership().listMembers().stream()
+              .filter(isEligible)
+              .map(Member::getBrokerId)
+              .filter(id -> !leaderIds.contains(id) && !unreachableIds.contains(id))
+              .toList();
+      leaderIds.addAll(
+          Searches.findSmallest(
+              candidateIds,
+              MIN_SUCCESSOR_COUNT - leaderIds.size(),
+              Comparator.comparingLong(id -> Hashes.mixBits(id + Hashes.mixBits(failedId)))));
     }
     Collections.shuffle(leaderIds, context.rpc().getEnvironment().random());
     return leaderIds;
