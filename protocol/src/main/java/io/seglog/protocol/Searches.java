@@ -1,7 +1,7 @@
 package io.seglog.protocol;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -28,8 +28,8 @@ public final class Searches {
   }
 
   /**
-   * Returns the first {@code count} of {@code items} in {@code order}, as a stable sort would. For a
-   * small {@code count}, it takes about one comparison per item.
+   * Returns the first {@code count} of {@code items} in {@code order}, as a stable sort would. For
+   * a small {@code count}, it takes about one comparison per item.
    */
   public static <T> List<T> findSmallest(Iterable<T> items, int count, Comparator<T> order) {
     var smallest = new ArrayList<T>(count + 1);

@@ -68,7 +68,12 @@ final class LogReceiver {
       snapshotChunks.add(chunk.getData());
     }
     if (snapshotChunks.size() == header.getChunkCount()) {
-      local.installSnapshot(RaftSnapshot.fromHeader(header, snapshotChunks));
+      RaftSnapshot snapshot = RaftSnapshot.fromHeader(header, snapshotChunks);
+      if (!snapshotChunks.isEmpty() && !local.driver.prepareSnapshot(snapshot)) {
+        snapshotChunks.removeLast();
+        return false;
+      }
+      local.installSnapshot(snapshot);
       snapshotChunks.clear();
     }
     return true;

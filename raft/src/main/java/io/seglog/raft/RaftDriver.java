@@ -32,6 +32,14 @@ public interface RaftDriver {
    */
   void encodeSnapshot(Consumer<List<ByteString>> callback);
 
+  /**
+   * Returns false while the driver decodes {@code snapshot} in the background. The node then
+   * ignores the last chunk, and asks again when its sender repeats it.
+   */
+  default boolean prepareSnapshot(RaftSnapshot snapshot) {
+    return true;
+  }
+
   /** Replaces the application's state with a snapshot from the leader. */
   void restoreSnapshot(RaftSnapshot snapshot);
 

@@ -40,7 +40,7 @@ final class Topology {
 
   private record HashedBroker(long hash, BrokerInfo broker) {}
 
-private final List<BrokerInfo> brokers;
+  private final List<BrokerInfo> brokers;
   private final List<List<BrokerInfo>> rings;
   private final VersionedCache<FailureDomains> failureDomains;
   private final Function<BrokerInfo, String> domainFunction;
@@ -57,7 +57,8 @@ private final List<BrokerInfo> brokers;
     // While brokers join, most topologies serve only to find the local peers.
     failureDomains = new VersionedCache<>(() -> 0, () -> new FailureDomains(brokers));
     domainFunction =
-        hasAtMost(1, BrokerInfo::getDatacenter) && hasAtMost(MAX_RACK_RING_COUNT, BrokerInfo::getRack)
+        hasAtMost(1, BrokerInfo::getDatacenter)
+                && hasAtMost(MAX_RACK_RING_COUNT, BrokerInfo::getRack)
             ? BrokerInfo::getRack
             : BrokerInfo::getDatacenter;
     rings =

@@ -1,7 +1,7 @@
 package io.seglog.metadata.admin;
 
-import io.seglog.membership.MemberView;
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
@@ -30,9 +30,10 @@ final class ClusterTimeRequest {
   /** A peer within this offset confirms the local clock, so the other one is not awaited. */
   private static final long MAX_CONFIRMING_OFFSET_MILLIS = 1000;
 
-  private static final MemberView<List<Member>> PEERS = new MemberView<>(MemberView.Scope.LIVENESS, ClusterTimeRequest::selectPeers);
+  private static final MemberView<List<Member>> PEERS =
+      new MemberView<>(MemberView.Scope.LIVENESS, ClusterTimeRequest::selectPeers);
 
-private final RpcNode rpc;
+  private final RpcNode rpc;
   private final RpcCall<Empty, PingResponse> call;
   private final Clock clock;
   private final List<Long> offsetsMillis = new ArrayList<>(List.of(0L));

@@ -1,6 +1,5 @@
 package io.seglog.metadata.admin;
 
-import io.seglog.protocol.Searches;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
@@ -9,6 +8,7 @@ import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.SelectRunLeadersRequest;
@@ -140,8 +140,14 @@ public final class LeaderSuggester {
     List<Member> candidates = listCandidates();
     return new TopicRun(
         runId,
-Searches.findSmallest(candidates, TopicRun.computeLeaderCount(candidates.size()),
- Comparator.comparingLong(member -> Hashes.computeRendezvousScore(Hashes.mixBits(runId), member.getBrokerId()))).stream().map(Member::getBrokerId).toList(),
+        Searches.findSmallest(
+                candidates,
+                TopicRun.computeLeaderCount(candidates.size()),
+                Comparator.comparingLong(member ->
+                    Hashes.computeRendezvousScore(Hashes.mixBits(runId), member.getBrokerId())))
+            .stream()
+            .map(Member::getBrokerId)
+            .toList(),
         random);
   }
 

@@ -1,12 +1,12 @@
 package io.seglog.metadata.admin;
 
-import io.seglog.protocol.Searches;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.SelectRunLeadersRequest;
 import io.seglog.protocol.message.SelectRunLeadersResponse;
 import io.seglog.runtime.Clock;
@@ -92,7 +92,9 @@ final class RunSequencer {
         member -> weightsByBroker.getOrDefault(member.getBrokerId(), 0);
     List<Member> candidates = membership.getView(MemberViews.ACCEPTING_LOAD);
     List<Integer> leaderIds =
-        Searches.findSmallest(candidates, TopicRun.computeLeaderCount(candidates.size()),
+        Searches.findSmallest(
+                candidates,
+                TopicRun.computeLeaderCount(candidates.size()),
                 Comparator.<Member>comparingInt(
                         member -> getWeight.applyAsInt(member) / FULL_WEIGHT)
                     .thenComparing(member -> !member.info().getDatacenter().equals(datacenter))

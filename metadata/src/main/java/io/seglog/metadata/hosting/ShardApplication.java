@@ -3,6 +3,7 @@ package io.seglog.metadata.hosting;
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -15,6 +16,14 @@ public interface ShardApplication<R> {
   /** Creates an empty application whenever the broker starts to host a shard. */
   interface Factory<R> {
     ShardApplication<R> createApplication(ShardGroup<R> group);
+
+    /**
+     * Runs on a worker. The result has the effect of {@link #restoreSnapshot} with {@code chunks},
+     * but leaves little work to the loop.
+     */
+    default Consumer<ShardApplication<R>> decodeSnapshot(int shardId, List<ByteString> chunks) {
+      return application -> application.restoreSnapshot(chunks);
+    }
 
     /** Returns the heap that the applications leave to the Raft logs and one encoded snapshot. */
     default long computeLogBudgetBytes() {

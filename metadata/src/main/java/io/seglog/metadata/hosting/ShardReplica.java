@@ -52,6 +52,7 @@ final class ShardReplica<R> implements ShardGroup<R> {
   private final ShardApplication.Factory<R> factory;
   private final RaftNode node;
   private final CoalescedTask flushTask;
+  private final SnapshotDecoder<R> snapshotDecoder;
   private final ShardView view = new ShardView();
 
   /** Created with the first applied entry or snapshot, which supplies the shard's interval. */
@@ -72,6 +73,7 @@ final class ShardReplica<R> implements ShardGroup<R> {
     this.shardId = shardId;
     this.context = context;
     this.factory = factory;
+    snapshotDecoder = new SnapshotDecoder<>(shardId, context, factory);
     Environment environment = context.environment();
     node =
         new RaftNode(
@@ -202,6 +204,7 @@ final class ShardReplica<R> implements ShardGroup<R> {
       return;
     }
     stopReason = reason;
+    snapshotDecoder.discardState();
     node.stepDown();
     endLeadership();
     if (application != null) {
@@ -287,12 +290,19 @@ final class ShardReplica<R> implements ShardGroup<R> {
     RetainedChild child =
         getShardInfo().getRetainsChild() ? new RetainedChild(snapshot.chunks()) : null;
     retainedChild = null;
-    getApplication()
-        .restoreSnapshot(child == null ? snapshot.chunks() : child.removeFrom(snapshot.chunks()));
+    snapshotDecoder.restoreApplication(
+        getApplication(), snapshot.lastPosition(), listApplicationChunks(snapshot));
     if (child != null) {
       retainChild(child);
     }
     publishSplits();
+  }
+
+  private static List<ByteString> listApplicationChunks(RaftSnapshot snapshot) {
+    List<ByteString> chunks = snapshot.chunks();
+    return ClusterPlans.decodeInterval(snapshot.configuration()).getRetainsChild()
+        ? new RetainedChild(chunks).removeFrom(chunks)
+        : chunks;
   }
 
   /** Moves the upper half of the state to a child at the first configuration that names it. */
@@ -410,6 +420,7 @@ final class ShardReplica<R> implements ShardGroup<R> {
       if (entry.hasConfiguration() && isLeader()) {
         notifyRemovedMembers(index, entry);
       }
+      snapshotDecoder.discardState();
       view.applyEntry(index, entry);
       ShardApplication<R> currentApplication = getApplication();
       if (entry.hasConfiguration()) {
@@ -443,6 +454,12 @@ final class ShardReplica<R> implements ShardGroup<R> {
                   }));
             }
           });
+    }
+
+    @Override
+    public boolean prepareSnapshot(RaftSnapshot snapshot) {
+      return snapshotDecoder.prepareSnapshot(
+          snapshot.lastPosition(), listApplicationChunks(snapshot));
     }
 
     @Override

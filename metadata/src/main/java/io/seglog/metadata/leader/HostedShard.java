@@ -81,7 +81,12 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     int shardId = group.getShardInfo().getShardId();
     // The heap may not hold both states. An exception from the decoder stops the replica.
     state = new ShardState(shardId);
-    state = ShardSnapshots.decodeState(shardId, chunks);
+    replaceState(ShardSnapshots.decodeState(shardId, chunks));
+  }
+
+  void replaceState(ShardState newState) {
+    stopLeading();
+    state = newState;
     fence = new ChangeFence(context);
   }
 

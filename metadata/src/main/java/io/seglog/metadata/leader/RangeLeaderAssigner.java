@@ -1,11 +1,11 @@
 package io.seglog.metadata.leader;
 
-import io.seglog.protocol.Searches;
 import io.seglog.membership.Member;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.Hashes;
+import io.seglog.protocol.Searches;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Liveness;

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Sends repair orders for sealed segments. It scans after a change or the end of a grace period,
@@ -66,6 +67,7 @@ final class RepairPlanner {
   private final SealedSegments segments;
   private final ReplicaBatcher<RepairOrder> orders;
   private final RepairPolicy policy;
+  private final LongAdder scanCount;
   private final Map<Integer, List<RepairOrder>> unsentOrdersByBrokerId = new TreeMap<>();
   private Optional<SegmentCursor> cursor = Optional.empty();
   private Cancellable stepTimer = Cancellable.NONE;
@@ -86,6 +88,9 @@ final class RepairPlanner {
 
   RepairPlanner(ShardContext context, TopicTable topics) {
     this.context = context;
+    scanCount =
+        context.registerCounter(
+            "repair_full_scans", "Scans of all sealed segments by shard leaders.");
     policy = new RepairPolicy(context.replicaClassifier());
     segments = new SealedSegments(topics);
     orders =
@@ -122,6 +127,7 @@ final class RepairPlanner {
     if (!scanning && scanRequested && --ticksUntilScan == 0) {
       scanRequested = false;
       isFullScan = fullScanRequested;
+      scanCount.add(isFullScan ? 1 : 0);
       fullScanRequested = false;
       nextDegradedSetCount = 0;
       ticksUntilScan = SCAN_DELAY_TICKS;

@@ -2,6 +2,7 @@ package io.seglog.metadata.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
 import io.seglog.metadata.TransactionResolver;
@@ -10,6 +11,7 @@ import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.state.Reply;
+import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.Result;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the broker's shard replicas, and dispatches shard requests to them. */
@@ -118,6 +121,13 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
         new HostedShard(context, group, closedShard -> shardsById.remove(shardId, closedShard));
     shardsById.put(shardId, shard);
     return shard;
+  }
+
+  @Override
+  public Consumer<ShardApplication<List<Result<Reply>>>> decodeSnapshot(
+      int shardId, List<ByteString> chunks) {
+    ShardState state = ShardSnapshots.decodeState(shardId, chunks);
+    return application -> ((HostedShard) application).replaceState(state);
   }
 
   @Override

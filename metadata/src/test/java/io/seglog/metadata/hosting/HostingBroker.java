@@ -1,5 +1,6 @@
 package io.seglog.metadata.hosting;
 
+import com.google.protobuf.ByteString;
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
@@ -14,6 +15,7 @@ import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,6 +29,7 @@ final class HostingBroker implements ShardApplication.Factory<Integer> {
   final int id;
   final SimulatedMachine machine;
   final Map<Integer, RecordingApplication> applicationsByShard = new TreeMap<>();
+  final List<String> decodingThreadNames = new ArrayList<>();
   MembershipService membership;
   ShardHost shardHost;
 
@@ -119,6 +122,12 @@ final class HostingBroker implements ShardApplication.Factory<Integer> {
 
   ShardGroup<Integer> getGroup(int shardId) {
     return applicationsByShard.get(shardId).group;
+  }
+
+  @Override
+  public Consumer<ShardApplication<Integer>> decodeSnapshot(int shardId, List<ByteString> chunks) {
+    decodingThreadNames.add(cluster.simulator.getCurrentThreadName());
+    return ShardApplication.Factory.super.decodeSnapshot(shardId, chunks);
   }
 
   @Override

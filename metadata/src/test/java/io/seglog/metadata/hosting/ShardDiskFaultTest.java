@@ -51,6 +51,19 @@ class ShardDiskFaultTest {
   }
 
   @Test
+  void decodesReceivedSnapshotOnWorker() {
+    HostingBroker follower = cluster.brokers.get((cluster.awaitLeader(0).id + 1) % 3);
+    follower.machine.killProcess();
+    cluster.commitCommands(0, 500);
+
+    follower.startProcess();
+    cluster.awaitStableShards();
+
+    assertThat(follower.applicationsByShard.get(0).commands).hasSize(500);
+    assertThat(follower.decodingThreadNames).singleElement().asString().contains("snapshot");
+  }
+
+  @Test
   void startsWithBadSectorInPlan() {
     HostingBroker broker = cluster.awaitLeader(0);
 

@@ -18,6 +18,7 @@ final class ScaleSimulation {
   private static final int BROKERS_PER_CLIENT = 10;
   private static final int CONCURRENT_CREATIONS_PER_CLIENT = 20;
   private static final int STEADY_RANGES_PER_BROKER = 4;
+  private static final int MAX_WIDE_RANGE_COUNT = 1000;
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(10);
   private static final Duration MEASURING_DURATION = Duration.ofSeconds(5);
 
@@ -43,6 +44,7 @@ final class ScaleSimulation {
     List<CheckingClient> clients = startCluster();
     var rackLoss = new RackLoss(cluster, profile);
     fillCluster(clients, rackLoss);
+    addMissingSteadyRanges(clients);
     cluster.getSimulator().runFor(SETTLING_DURATION);
     cluster.startPhase("idle");
     cluster.measureCosts(MEASURING_DURATION);
@@ -128,15 +130,38 @@ final class ScaleSimulation {
       int rangeIndex,
       RackLoss rackLoss,
       Runnable callback) {
-    var range = new TopicRange(topic.getName(), rangeIndex);
-    int leaderId = topic.getRoutes(rangeIndex).getLeaderId();
-    if (steadyRangeCountsByLeaderId[leaderId] < STEADY_RANGES_PER_BROKER) {
-      steadyRangeCountsByLeaderId[leaderId]++;
-      steadyRanges.add(new SteadyRange(client, range));
+    if (tryAddSteadyRange(client, topic, rangeIndex)) {
       callback.run();
     } else {
       rackLoss.fillRange(client, topic, rangeIndex, callback);
     }
+  }
+
+  /** The narrow topics of one client start on few leaders, but a wide one spreads. */
+  private void addMissingSteadyRanges(List<CheckingClient> clients) {
+    int expectedCount = STEADY_RANGES_PER_BROKER * profile.brokerCount();
+    for (int index = 0; steadyRanges.size() < expectedCount; index++) {
+      CheckingClient client = clients.get(index % clients.size());
+      String name = "wide-" + index;
+      TopicInfo topic =
+          cluster
+              .getSimulator()
+              .awaitResult(done ->
+                  client.createTopic(
+                      name, Math.min(profile.brokerCount(), MAX_WIDE_RANGE_COUNT), done));
+      for (int rangeIndex = 0; rangeIndex < topic.getRoutesCount(); rangeIndex++) {
+        tryAddSteadyRange(client, topic, rangeIndex);
+      }
+    }
+  }
+
+  private boolean tryAddSteadyRange(CheckingClient client, TopicInfo topic, int rangeIndex) {
+    int leaderId = topic.getRoutes(rangeIndex).getLeaderId();
+    if (steadyRangeCountsByLeaderId[leaderId] == STEADY_RANGES_PER_BROKER) {
+      return false;
+    }
+    steadyRangeCountsByLeaderId[leaderId]++;
+    return steadyRanges.add(new SteadyRange(client, new TopicRange(topic.getName(), rangeIndex)));
   }
 
   private void checkStatus(CheckingClient client) {

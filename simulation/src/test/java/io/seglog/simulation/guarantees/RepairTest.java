@@ -6,9 +6,11 @@ import static io.seglog.simulation.guarantees.ClusterFixture.getMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.maintenance.MaintenanceSettings;
+import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -61,6 +63,41 @@ class RepairTest {
         .filter(broker -> !broker.equals(holder))
         .forEach(broker -> broker.getMachine().getDisk().setErrorProbabilities(1, 0));
     fixture.verifyRecords(TOPIC);
+  }
+
+  @Test
+  void scansOncePerMinuteDuringDatacenterOutage() {
+    fixture
+        .cluster
+        .listNeighbors(holder, List.of(BrokerSettings.DATACENTER))
+        .forEach(broker -> broker.getMachine().cutPower());
+    fixture.runSeconds(2 * GRACE_SECONDS);
+    long initialScanCount = fixture.sumCounter("repair_full_scans");
+
+    fixture.runSeconds(120);
+
+    assertThat(fixture.sumCounter("repair_full_scans") - initialScanCount).isBetween(1L, 2L);
+    assertThat(sumDegradedSets()).isPositive();
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    fixture.waitUntil(() -> sumDegradedSets() == 0);
+  }
+
+  private long sumDegradedSets() {
+    return fixture.cluster.getBrokers().stream()
+        .filter(SimulatedBroker::isReady)
+        .mapToLong(broker -> getMetric(broker, "repair_degraded_sets"))
+        .sum();
+  }
+
+  @Test
+  void reportsSegmentCountsOfRequestedBrokersOnly() {
+    ClusterHealth health =
+        fixture.requireSuccess(
+            done -> fixture.admin.getClusterHealth(List.of(holder.getId()), done));
+
+    assertThat(health.getSegmentCountsByBrokerMap())
+        .containsExactly(Map.entry(holder.getId(), heldSegments.size() + 1L));
+    assertThat(fixture.getHealth().getSegmentCountsByBrokerMap()).isEmpty();
   }
 
   @Test

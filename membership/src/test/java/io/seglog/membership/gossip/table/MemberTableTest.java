@@ -2,17 +2,88 @@ package io.seglog.membership.gossip.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.membership.MemberView.Scope;
+import io.seglog.membership.TestBrokers;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.runtime.simulated.Simulator;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class MemberTableTest {
+  private final MemberTable table =
+      new MemberTable(0, new Simulator(1).createEnvironment("host").clock());
+
+  @Test
+  void increasesOnlyVersionsWhoseScopeIncludesTheChange() {
+    MemberRecord.Builder record = createRecord(1);
+    assertThat(listChangedScopes(record)).containsExactly(Scope.values());
+    assertThat(listChangedScopes(record.setLoad(TestBrokers.createLoad(1, 50)))).isEmpty();
+    assertThat(listChangedScopes(record.setLiveness(Liveness.SUSPECT)))
+        .containsExactly(Scope.LIVENESS);
+    assertThat(listChangedScopes(record.setLiveness(Liveness.DEAD)))
+        .containsExactly(Scope.CONFIRMED_STATUS, Scope.LIVENESS);
+    assertThat(listChangedScopes(record.setState(BrokerState.DRAINING)))
+        .containsExactly(Scope.CONFIRMED_STATUS, Scope.LIVENESS);
+    assertThat(listChangedScopes(record.setInfo(record.getInfo().toBuilder().setKafkaPort(1))))
+        .containsExactly(Scope.values());
+  }
+
+  @Test
+  void keepsOrderAndLiveCountThroughRandomChanges() {
+    var random = new Random(1);
+    var expected = new TreeMap<Integer, Liveness>();
+    for (int step = 0; step < 2000; step++) {
+      int brokerId = random.nextInt(1, 100);
+      if (expected.containsKey(brokerId) && random.nextInt(4) == 0) {
+        table.addLostStorage(
+            MemberTable.createLostStorage(
+                table.getEntry(brokerId).member().identity(), /* removed= */ true));
+        expected.remove(brokerId);
+      } else {
+        Liveness liveness = random.nextBoolean() ? Liveness.ALIVE : Liveness.DEAD;
+        MemberRecord.Builder record = createRecord(brokerId).setLiveness(liveness);
+        record.getIdentityBuilder().setStorageId(step);
+        table.putRecord(record.build());
+        expected.put(brokerId, liveness);
+      }
+      assertThat(
+              table.listMembers().stream()
+                  .map(member -> Map.entry(member.getBrokerId(), member.liveness())))
+          .containsExactlyElementsOf(expected.entrySet());
+      assertThat(table.getLiveCount())
+          .isEqualTo(Collections.frequency(expected.values(), Liveness.ALIVE));
+    }
+  }
+
+  private static MemberRecord.Builder createRecord(int brokerId) {
+    return MemberRecord.newBuilder()
+        .setIdentity(BrokerIdentity.newBuilder().setBrokerId(brokerId))
+        .setInfo(TestBrokers.createInfo(brokerId, 3, 3))
+        .setLiveness(Liveness.ALIVE);
+  }
+
+  private List<Scope> listChangedScopes(MemberRecord.Builder record) {
+    long[] versions = Stream.of(Scope.values()).mapToLong(table::getVersion).toArray();
+    table.putRecord(record.build());
+    return IntStream.range(0, versions.length)
+        .filter(index -> table.getVersion(Scope.values()[index]) != versions[index])
+        .mapToObj(index -> Scope.values()[index])
+        .toList();
+  }
+
   /** Discovery and probes read the entry of each unreachable id. */
   @Test
   void dropsUnreachableIdOfRemovedProvisionalMember() {
-    var table = new MemberTable(0, new Simulator(1).createEnvironment("host").clock());
+
     BrokerIdentity.Builder identity = BrokerIdentity.newBuilder().setBrokerId(1);
     table.putRecord(
         MemberRecord.newBuilder()
