@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.raft.ShardMemberStatus;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -18,6 +20,9 @@ public interface ShardGroup<R> {
 
   /** Returns this member's view of the interval, the voters and the leader. */
   ShardInfo getShardInfo();
+
+  /** Returns what this member knows of each member of the group. */
+  List<ShardMemberStatus> describeMembers();
 
   /** Returns whether this member leads the group and has applied an entry of its own term. */
   boolean isLeader();

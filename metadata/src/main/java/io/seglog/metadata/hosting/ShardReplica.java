@@ -16,6 +16,7 @@ import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RaftRecord;
+import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.protocol.message.raft.ShardMessage;
 import io.seglog.raft.Configurations;
 import io.seglog.raft.Leader;
@@ -98,6 +99,11 @@ final class ShardReplica<R> implements ShardGroup<R> {
   @Override
   public ShardInfo getShardInfo() {
     return view.getShardInfo(node.getTerm(), node.findLeaderId());
+  }
+
+  @Override
+  public List<ShardMemberStatus> describeMembers() {
+    return node.describeMembers();
   }
 
   @Override

@@ -160,6 +160,7 @@ final class ReadExecutor {
                               .setShardHealth(
                                   health.toBuilder()
                                       .setFull(budget.isFull())
+                                      .addAllMembers(group.describeMembers())
                                       .setGeneration(state.getGeneration()))
                               .build()
                               .toByteString()));

@@ -146,7 +146,7 @@ public final class ClusterHealthService {
                         report.addShard(shard, health, members);
                         callback.run();
                       })
-                  .describeMembers();
+                  .checkMembers(health.getMembersList());
             });
   }
 }

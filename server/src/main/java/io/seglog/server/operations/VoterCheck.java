@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Reads the members of a shard from its leader, just after a linearizable read. Only those that
+ * Checks the members that a shard's leader reported just after a linearizable read. Only those that
  * answer that read's round count as reachable: an earlier message may be from a process that has
  * since lost its power, and whose successor cannot vote yet.
  */
@@ -33,7 +33,7 @@ final class VoterCheck {
     this.callback = callback;
   }
 
-  void describeMembers() {
+  private void describeMembers() {
     caller.callBroker(
         leaderId,
         ClientMethods.DESCRIBE_SHARD_REPLICAS,
@@ -41,7 +41,8 @@ final class VoterCheck {
         result -> checkMembers(result.isSuccess() ? listMembers(result.getValue()) : List.of()));
   }
 
-  private void checkMembers(List<ShardMemberStatus> members) {
+  /** Asks the leader again only if a voter in {@code members} has not answered yet. */
+  void checkMembers(List<ShardMemberStatus> members) {
     if (requiredRound < 0) {
       requiredRound = members.stream().mapToLong(ShardMemberStatus::getReadRound).max().orElse(0);
     }

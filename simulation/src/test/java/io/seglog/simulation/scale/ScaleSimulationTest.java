@@ -1,5 +1,7 @@
 package io.seglog.simulation.scale;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.HashMap;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
