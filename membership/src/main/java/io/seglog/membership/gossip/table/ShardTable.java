@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,7 +33,7 @@ public final class ShardTable implements ShardMap {
   private record Index(
       NavigableMap<Integer, ShardInfo> shardsByFirstHash, List<ShardInfo> completeShards) {}
 
-  private final Map<Integer, ShardInfo> shardsById = new ConcurrentSkipListMap<>();
+  private final Map<Integer, ShardInfo> shardsById = new ConcurrentHashMap<>();
   private final Listeners<ShardInfo> listeners = new Listeners<>();
   private final LongAdder changeCount = new LongAdder();
   private final VersionedCache<Index> index =

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -72,11 +72,11 @@ class MemberTableTest {
   }
 
   private List<Scope> listChangedScopes(MemberRecord.Builder record) {
-    long[] versions = Stream.of(Scope.values()).mapToLong(table::getVersion).toArray();
+    Map<Scope, Long> versions =
+        Stream.of(Scope.values()).collect(Collectors.toMap(scope -> scope, table::getVersion));
     table.putRecord(record.build());
-    return IntStream.range(0, versions.length)
-        .filter(index -> table.getVersion(Scope.values()[index]) != versions[index])
-        .mapToObj(index -> Scope.values()[index])
+    return Stream.of(Scope.values())
+        .filter(scope -> table.getVersion(scope) != versions.get(scope))
         .toList();
   }
 
