@@ -198,11 +198,11 @@ class KafkaLoginTest {
 
   @Test
   void endsSessionAtExpiryUnlessSamePrincipalReauthenticates() throws Exception {
-    String token = IdentityProvider.signToken(key, "team|1", SHORT_LIFETIME, 0);
     try (var expired = new RawClient();
         var renewed = new RawClient();
         var changed = new RawClient()) {
       for (RawClient client : List.of(expired, renewed, changed)) {
+        String token = IdentityProvider.signToken(key, "team|1", SHORT_LIFETIME, 0);
         assertThat(client.sendToken(token).sessionLifetimeMs()).isBetween(1L, 4000L);
       }
       Thread.sleep(SHORT_LIFETIME.plusSeconds(2));
