@@ -25,7 +25,9 @@ public interface ReadableRange {
 
   RangeId getRangeId();
 
-  int getEpoch();
+  default int getEpoch() {
+    return getRoute().getEpoch();
+  }
 
   Route getRoute();
 

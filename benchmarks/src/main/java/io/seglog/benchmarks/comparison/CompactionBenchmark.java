@@ -1,10 +1,10 @@
 package io.seglog.benchmarks.comparison;
 
+import static io.seglog.benchmarks.comparison.RoundOptions.BROKER_COUNT;
+
 import io.seglog.cli.launcher.BrokerProcesses;
-import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.ClusterState;
 import io.seglog.cli.launcher.Polling;
-import io.seglog.cli.launcher.Ports;
 import io.seglog.cli.launcher.TemporaryCluster;
 import io.seglog.client.SeglogClient;
 import io.seglog.client.common.ClientConfig;
@@ -34,7 +34,6 @@ import picocli.CommandLine.Option;
         "Times compaction beside Kafka's cleaner, on 3 brokers of 2 cores, and verifies the"
             + " result.")
 public final class CompactionBenchmark implements Callable<Integer> {
-  private static final int BROKER_COUNT = 3;
   private static final long INDEX_BYTES = 512L << 20;
   private static final Duration PROBE_DURATION = Duration.ofSeconds(10);
 
@@ -58,34 +57,19 @@ public final class CompactionBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
-    rounds.runRounds((system, round) -> {
-      switch (system) {
-        case "seglog" -> runSeglog(round);
-        case "kafka" -> runKafka(round);
-        default ->
-            throw new IllegalArgumentException("system=" + system + " must be seglog or kafka");
-      }
-    });
+    rounds.runRounds(this::runSeglog, this::runKafka);
     return 0;
   }
 
   private void runSeglog(int round) throws ExecutionException, InterruptedException {
-    var options =
-        new ClusterOptions(
-            0,
-            BROKER_COUNT,
-            Ports.findFreeBasePort(BROKER_COUNT),
-            PeerProcesses.CORES_PER_NODE,
-            3L << 30,
-            Map.of(
-                "compaction.index.bytes",
-                String.valueOf(INDEX_BYTES),
-                "compaction.producer.delay",
-                "0s"),
-            List.of(),
-            null);
+    Map<String, String> settings =
+        Map.of(
+            "compaction.index.bytes",
+            String.valueOf(INDEX_BYTES),
+            "compaction.producer.delay",
+            "0s");
     try (var cluster = new TemporaryCluster(rounds.directory, _ -> {})) {
-      ClusterState state = cluster.getCluster().startCluster(BROKER_COUNT, options);
+      ClusterState state = RoundOptions.startSeglog(cluster, settings);
       try (SeglogClient client = SeglogClient.connect(ClientConfig.of(state.bootstrap()))) {
         measureSystem(
             "seglog",

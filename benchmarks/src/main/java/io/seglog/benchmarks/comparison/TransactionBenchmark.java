@@ -1,7 +1,7 @@
 package io.seglog.benchmarks.comparison;
 
-import io.seglog.cli.launcher.ClusterOptions;
-import io.seglog.cli.launcher.Ports;
+import static io.seglog.benchmarks.comparison.RoundOptions.BROKER_COUNT;
+
 import io.seglog.cli.launcher.TemporaryCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,7 +41,6 @@ import picocli.CommandLine.Option;
         "Measures transactions per second beside Kafka, on 3 brokers, and verifies that"
             + " read_committed returns each record once.")
 public final class TransactionBenchmark implements Callable<Integer> {
-  private static final int BROKER_COUNT = 3;
   private static final int VALUE_BYTES = 100;
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(30);
 
@@ -78,30 +77,13 @@ public final class TransactionBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, ExecutionException, InterruptedException {
-    rounds.runRounds((system, _) -> {
-      switch (system) {
-        case "seglog" -> runSeglog();
-        case "kafka" -> runKafka();
-        default -> measureSystem(system, system);
-      }
-    });
+    rounds.runRounds(_ -> runSeglog(), _ -> runKafka());
     return 0;
   }
 
   private void runSeglog() throws ExecutionException, InterruptedException {
-    var options =
-        new ClusterOptions(
-            0,
-            BROKER_COUNT,
-            Ports.findFreeBasePort(BROKER_COUNT),
-            PeerProcesses.CORES_PER_NODE,
-            3L << 30,
-            Map.of(),
-            List.of(),
-            null);
     try (var cluster = new TemporaryCluster(rounds.directory, _ -> {})) {
-      measureSystem(
-          "seglog", cluster.getCluster().startCluster(BROKER_COUNT, options).kafkaBootstrap());
+      measureSystem("seglog", RoundOptions.startSeglog(cluster, Map.of()).kafkaBootstrap());
     }
   }
 

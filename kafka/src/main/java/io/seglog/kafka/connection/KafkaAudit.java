@@ -94,26 +94,14 @@ final class KafkaAudit {
           data.responses()
               .forEach(result ->
                   logConfigChange(
-                      result.resourceType(),
-                      result.resourceName(),
-                      Stream.ofNullable(
-                              change.resources().find(result.resourceType(), result.resourceName()))
-                          .flatMap(resource -> resource.configs().stream())
-                          .map(config -> Map.entry(config.name(), String.valueOf(config.value()))),
-                      result.errorCode()));
+                      change, result.resourceType(), result.resourceName(), result.errorCode()));
       case IncrementalAlterConfigsResponseData data
           when request instanceof IncrementalAlterConfigsRequestData change
               && !change.validateOnly() ->
           data.responses()
               .forEach(result ->
                   logConfigChange(
-                      result.resourceType(),
-                      result.resourceName(),
-                      Stream.ofNullable(
-                              change.resources().find(result.resourceType(), result.resourceName()))
-                          .flatMap(resource -> resource.configs().stream())
-                          .map(config -> Map.entry(config.name(), String.valueOf(config.value()))),
-                      result.errorCode()));
+                      change, result.resourceType(), result.resourceName(), result.errorCode()));
       case DeleteGroupsResponseData data ->
           data.results()
               .forEach(group -> logChange("delete-group", group.groupId(), "", group.errorCode()));
@@ -164,7 +152,18 @@ final class KafkaAudit {
 
   /** A refused value may be a secret that was meant for a Kafka broker. */
   private void logConfigChange(
-      byte resourceType, String name, Stream<Map.Entry<String, String>> configs, short errorCode) {
+      ApiMessage request, byte resourceType, String name, short errorCode) {
+    Stream<Map.Entry<String, String>> configs =
+        request instanceof AlterConfigsRequestData replacement
+            ? Stream.ofNullable(replacement.resources().find(resourceType, name))
+                .flatMap(resource -> resource.configs().stream())
+                .map(config -> Map.entry(config.name(), String.valueOf(config.value())))
+            : Stream.ofNullable(
+                    ((IncrementalAlterConfigsRequestData) request)
+                        .resources()
+                        .find(resourceType, name))
+                .flatMap(resource -> resource.configs().stream())
+                .map(config -> Map.entry(config.name(), String.valueOf(config.value())));
     logChange(
         resourceType == ConfigResource.Type.TOPIC.id() ? "alter-topic" : "alter-configs",
         name,

@@ -97,11 +97,6 @@ public final class RemoteRange implements ReadableRange {
   }
 
   @Override
-  public int getEpoch() {
-    return route.getEpoch();
-  }
-
-  @Override
   public Route getRoute() {
     return route;
   }

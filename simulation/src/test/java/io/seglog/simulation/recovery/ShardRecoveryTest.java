@@ -90,9 +90,7 @@ class ShardRecoveryTest {
   @Test
   void reusesNoOffsetOfSegmentThatOpenedJustBeforeLoss() {
     RecoveryFixture fixture = createFixture(3);
-    fixture.createTopic("fresh", 6, Map.of("segment.ms", "1000"));
-    fixture.appendRecords("fresh", 6, 1);
-    fixture.runSeconds(5);
+    createIdleTopic(fixture, "fresh", 6);
     List<SimulatedBroker> lost = fixture.listMajority();
     fixture.partitionBrokers(fixture.listMinority());
     int earlierCount = fixture.acknowledgedIds.size();
@@ -375,9 +373,7 @@ class ShardRecoveryTest {
   @Test
   void continuesConsumersThatWaitAtLeadersOfLostLog() {
     RecoveryFixture fixture = createFixture(9);
-    fixture.createTopic("idle", 24, Map.of("segment.ms", "1000"));
-    fixture.appendRecords("idle", 24, 1);
-    fixture.runSeconds(5);
+    createIdleTopic(fixture, "idle", 24);
     List<SimulatedBroker> majority = fixture.listMajority();
     fixture.isolateMinority();
     fixture.appendRecords("idle", 24, 1);
@@ -579,5 +575,12 @@ class ShardRecoveryTest {
   private static void assertRefusal(Result<?> result, ErrorCode code, String text) {
     assertThat(result).matches(value -> value.hasErrorCode(code), "has code=" + code);
     assertThat(result.getFailure().getMessage()).contains(text);
+  }
+
+  /** Each range gets one record, in a segment that is then sealed. */
+  private static void createIdleTopic(RecoveryFixture fixture, String name, int rangeCount) {
+    fixture.createTopic(name, rangeCount, Map.of("segment.ms", "1000"));
+    fixture.appendRecords(name, rangeCount, 1);
+    fixture.runSeconds(5);
   }
 }
