@@ -70,6 +70,32 @@ final class BulkFileTest {
     fixture.assertContents(6, KAFKA_ROUND_COUNT);
   }
 
+  @ParameterizedTest(name = "isBadSector={0}")
+  @ValueSource(booleans = {false, true})
+  void concurrentReadsOfScatteredBatchesEndAtDamage(boolean isBadSector) throws IOException {
+    fixture.appendRounds(10, KAFKA_SEGMENT_COUNT, KAFKA_BATCH_BYTES);
+    byte[] intactBatches = fixture.readBatches(fixture.getSegment(0), 0, 3, FILE_BYTES).getValue();
+    byte[] batch = fixture.readBatches(fixture.getSegment(0), 3, 4, 1).getValue();
+    fixture.appendRounds(KAFKA_ROUND_COUNT - 10, KAFKA_SEGMENT_COUNT, KAFKA_BATCH_BYTES);
+    fixture.closeStore();
+    String path = fixture.listFiles(".log").getFirst();
+    byte[] contents = fixture.readFiles().get(path);
+    int damageIndex =
+        new String(contents, ISO_8859_1).indexOf(new String(batch, ISO_8859_1)) + batch.length / 2;
+    if (isBadSector) {
+      fixture.disk.createBadSector(path, damageIndex);
+    } else {
+      contents[damageIndex] ^= 1;
+      fixture.writeFile(path, contents);
+    }
+    fixture.openStore();
+
+    StoredSegment segment = fixture.getSegment(0);
+    assertThat(fixture.readBatches(segment, 0, 10, FILE_BYTES).getValue()).isEqualTo(intactBatches);
+    assertThat(segment.isDamaged()).isTrue();
+    fixture.assertContents(1, KAFKA_ROUND_COUNT);
+  }
+
   @Test
   void readsSmallBatchesFromSupplementOrFromOriginalsIfIndexIsLost() throws IOException {
     appendRounds(4 * ROUNDS_PER_FILE, true);

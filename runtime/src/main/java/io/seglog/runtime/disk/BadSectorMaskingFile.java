@@ -46,6 +46,11 @@ public final class BadSectorMaskingFile implements DiskFile {
   }
 
   @Override
+  public boolean tryReadRegions(List<Region> regions, ByteBuffer destination) {
+    return file.tryReadRegions(regions, destination);
+  }
+
+  @Override
   public void prefetchRegions(List<Region> regions) throws IOException {
     file.prefetchRegions(regions);
   }

@@ -14,6 +14,16 @@ public interface DiskFile extends Closeable {
   int read(ByteBuffer destination, long position) throws IOException;
 
   /**
+   * Reads the block-aligned {@code regions} with concurrent direct requests, and stores them
+   * consecutively in the aligned {@code destination}, whose position does not change. Returns false
+   * if the system cannot do that, or if any request fails or is short. The contents of {@code
+   * destination} are then undefined, and {@link #read} reveals the cause.
+   */
+  default boolean tryReadRegions(List<Region> regions, ByteBuffer destination) {
+    return false;
+  }
+
+  /**
    * Starts to load {@code regions} into the page cache concurrently, and returns without waiting.
    * Reading them afterward triggers no read-ahead of other blocks.
    */

@@ -83,7 +83,8 @@ final class NativeFileCalls {
     }
   }
 
-  private static int openDescriptor(Path file, int flags) {
+  /** Returns a descriptor, or a negative number. */
+  static int openDescriptor(Path file, int flags) {
     if (OPEN == null || CLOSE == null) {
       return -1;
     }
@@ -114,7 +115,7 @@ final class NativeFileCalls {
   }
 
   @SuppressWarnings("restricted")
-  private static @Nullable MethodHandle findFunction(
+  static @Nullable MethodHandle findFunction(
       String name, FunctionDescriptor signature, Linker.Option... options) {
     Linker linker = Linker.nativeLinker();
     return linker

@@ -33,6 +33,23 @@ final class SimulatedFile implements DiskFile {
   }
 
   @Override
+  public boolean tryReadRegions(List<Region> regions, ByteBuffer destination) {
+    int index = destination.position();
+    try {
+      for (Region region : regions) {
+        int sizeBytes = region.sizeBytes();
+        if (read(destination.slice(index, sizeBytes), region.position()) < sizeBytes) {
+          return false;
+        }
+        index += sizeBytes;
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  @Override
   public void prefetchRegions(List<Region> regions) throws IOException {
     checkOpen();
   }

@@ -28,6 +28,7 @@ public final class ChunkReader {
    */
   private static final int MIN_DIRECT_REQUEST_BYTES = 64 << 10;
 
+  private static final long NOT_SCATTERED = Long.MAX_VALUE;
   private static final int FIELD_COUNT = 3;
 
   /** What a read can expect from the page cache for a file. */
@@ -108,17 +109,26 @@ public final class ChunkReader {
   }
 
   /**
-   * Reads all chunks. Scattered ones go through the page cache, which reads several at a time and
-   * keeps the blocks for the other segments in them.
+   * Reads all chunks. Small scattered ones go through the page cache, which reads several at a time
+   * and keeps the blocks for the other segments in them.
    */
   void readAllChunks(Target target, CacheState cacheState) throws IOException {
     sortChunks();
+    long meanScatteredBytes = computeMeanScatteredBytes();
+    if (cacheState != CacheState.LOADED
+        && meanScatteredBytes >= Frame.LARGE_CHUNK_BYTES
+        && meanScatteredBytes != NOT_SCATTERED
+        && tryReadConcurrently(target)) {
+      return;
+    }
     boolean readsAround =
         cacheState == CacheState.SHARED
             && getEndPosition(chunkCount - 1) - getPosition(0) < REQUEST_COST_BYTES;
     // A file without an index file may still get direct writes, which must not race with the cache.
     if (dataFile.indexBuilder != null
-        || !(cacheState == CacheState.LOADED || readsAround || isScattered())) {
+        || !(cacheState == CacheState.LOADED
+            || readsAround
+            || meanScatteredBytes < MIN_DIRECT_REQUEST_BYTES)) {
       readNextChunks(target, Long.MAX_VALUE);
       return;
     }
@@ -149,32 +159,79 @@ public final class ChunkReader {
     }
   }
 
-  /** Returns whether gaps, and not only the size limit, divide the chunks into small requests. */
-  private boolean isScattered() {
+  /** Returns the mean payload between large gaps, or {@link #NOT_SCATTERED} if there is no gap. */
+  private long computeMeanScatteredBytes() {
     int gapCount = 0;
     long payloadBytes = getPayloadBytes(0);
     for (int chunk = 1; chunk < chunkCount; chunk++) {
       gapCount += getPosition(chunk) - getEndPosition(chunk - 1) > REQUEST_COST_BYTES ? 1 : 0;
       payloadBytes += getPayloadBytes(chunk);
     }
-    return gapCount > 0 && payloadBytes / (gapCount + 1) < MIN_DIRECT_REQUEST_BYTES;
+    return gapCount == 0 ? NOT_SCATTERED : payloadBytes / (gapCount + 1);
+  }
+
+  /** Returns false at the first failure, and leaves the remaining chunks unread. */
+  private boolean tryReadConcurrently(Target target) throws IOException {
+    DiskFile file;
+    try {
+      file = openFile(target, /* direct= */ true);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+    while (hasRemainingChunks()) {
+      List<DiskFile.Region> regions = planRegions(Disk.BLOCK_SIZE_BYTES, target);
+      int sizeBytes = regions.stream().mapToInt(DiskFile.Region::sizeBytes).sum();
+      ByteBuffer memory = target.chunks.reserveRegion(sizeBytes);
+      if (!file.tryReadRegions(regions, memory)) {
+        return false;
+      }
+      requestCount += regions.size();
+      context.metrics().readBytes.add(sizeBytes);
+      int startIndex = 0;
+      for (DiskFile.Region region : regions) {
+        int endChunk = findRegionEnd(nextChunk, chunkCount, REQUEST_COST_BYTES, target);
+        int endIndex = startIndex + region.sizeBytes();
+        verifyChunks(memory, (int) region.position() - startIndex, endIndex, endChunk, target);
+        startIndex = endIndex;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the requests for the next chunks, as many as may precede a group commit. */
+  private List<DiskFile.Region> planRegions(int alignmentBytes, Target target) {
+    List<DiskFile.Region> regions = new ArrayList<>();
+    int costBytes = 0;
+    for (int chunk = nextChunk; chunk < chunkCount; ) {
+      int endChunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES, target);
+      DiskFile.Region region = createRegion(chunk, endChunk, alignmentBytes);
+      if (!regions.isEmpty()
+          && costBytes + region.sizeBytes() > target.chunks.getMaxRegionBytes()) {
+        break;
+      }
+      regions.add(region);
+      costBytes += REQUEST_COST_BYTES + region.sizeBytes();
+      chunk = endChunk;
+    }
+    return regions;
+  }
+
+  private DiskFile.Region createRegion(int firstChunk, int endChunk, int alignmentBytes) {
+    int startPosition = getPosition(firstChunk) & -alignmentBytes;
+    int sizeBytes = getEndPosition(endChunk - 1) - startPosition;
+    return new DiskFile.Region(startPosition, (sizeBytes + alignmentBytes - 1) & -alignmentBytes);
   }
 
   /** Starts as many requests as may precede a group commit, and returns the chunk after them. */
   private int prefetchChunks(DiskFile file, boolean cached, Target target) throws IOException {
-    List<DiskFile.Region> regions = new ArrayList<>();
-    int chunk = nextChunk;
-    for (int costBytes = 0;
-        chunk < chunkCount && costBytes < target.chunks.getMaxRegionBytes();
-        requestCount++) {
-      int position = getPosition(chunk);
-      chunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES, target);
-      int sizeBytes = getEndPosition(chunk - 1) - position;
-      regions.add(new DiskFile.Region(position, sizeBytes));
-      costBytes += REQUEST_COST_BYTES + sizeBytes;
-    }
+    List<DiskFile.Region> regions = planRegions(/* alignmentBytes= */ 1, target);
+    requestCount += regions.size();
     if (!cached) {
       file.prefetchRegions(regions);
+    }
+    int chunk = nextChunk;
+    for (int index = 0; index < regions.size(); index++) {
+      chunk = findRegionEnd(chunk, chunkCount, REQUEST_COST_BYTES, target);
     }
     return chunk;
   }
@@ -202,26 +259,36 @@ public final class ChunkReader {
   /** Reads the chunks before {@code endChunk} with one request, and returns its size. */
   private int readRegion(DiskFile file, int endChunk, int alignmentBytes, Target target)
       throws IOException {
-    int startPosition = getPosition(nextChunk) & -alignmentBytes;
-    int sizeBytes =
-        (getEndPosition(endChunk - 1) - startPosition + alignmentBytes - 1) & -alignmentBytes;
-    ByteBuffer region = target.chunks.reserveRegion(sizeBytes);
-    int readBytes = file.read(region, startPosition);
+    DiskFile.Region region = createRegion(nextChunk, endChunk, alignmentBytes);
+    ByteBuffer memory = target.chunks.reserveRegion(region.sizeBytes());
+    int readBytes = file.read(memory, region.position());
     context.metrics().readBytes.add(readBytes);
-    var checksums = new Checksums(region);
+    verifyChunks(memory, (int) region.position(), readBytes, endChunk, target);
+    return readBytes;
+  }
+
+  /**
+   * Passes the chunks before {@code endChunk} to {@code target}.
+   *
+   * @param startPosition the difference between a chunk's file position and its index in {@code
+   *     memory}
+   * @param endIndex the end of the bytes that were read
+   */
+  private void verifyChunks(
+      ByteBuffer memory, int startPosition, int endIndex, int endChunk, Target target) {
+    var checksums = new Checksums(memory);
     for (; nextChunk < endChunk; nextChunk++) {
       int index = getPosition(nextChunk) - startPosition;
       int payloadIndex = index + Frame.CHUNK_HEADER_BYTES;
       int payloadBytes = getPayloadBytes(nextChunk);
-      if (payloadIndex + payloadBytes <= readBytes
+      if (payloadIndex + payloadBytes <= endIndex
           && checksums.isChunkValid(index, payloadBytes, getSegmentNumber(nextChunk))
-          && region.getLong(payloadIndex) == getBaseOffset(nextChunk)) {
+          && memory.getLong(payloadIndex) == getBaseOffset(nextChunk)) {
         target.chunks.acceptChunk(payloadIndex, payloadBytes, getDestinationIndex(nextChunk));
       } else {
         reportNextChunk(target);
       }
     }
-    return readBytes;
   }
 
   private void reportRemainingChunks(Target target) {
