@@ -74,4 +74,5 @@ Two stalls were not the broker's. With five brokers, the unclean-seal test wipes
 | The simulated workload across the recovery of one of three shards, 7 seeds | No record was wrong. Two seeds lost group offsets of that shard's topics, as a recovery with data loss may. |
 | 200 committed records among 60,180 aborted ones, with 10 MB of those at the start and at the end, with and without compaction | `seglog consume` of 0.3 and 0.4, kcat and KafkaJS got exactly the 200, and reached the end. With `read_uncommitted`, kcat and KafkaJS got all of the uncompacted topic. |
 
-Not checked: a segment that is unreadable during a shard's recovery and returns; a rebuild that scans a version 1 transaction whose `BEGIN` is trimmed or lost; and hash collisions and epoch rollover under faults.
+Not checked: a segment that is unreadable during a shard's recovery and returns; and hash collisions and epoch rollover under faults.
+A rebuild that scanned a version 1 transaction without its `BEGIN` did give a wrong answer; [shard-backup.md](shard-backup.md) has the fix.

@@ -106,3 +106,4 @@ Left as they are:
 - **The command does not give up a segment whose brokers may return.** That would need `declare-lost`, which is permanent and can end another shard's quorum.
 - **Records that return later stay unserved.** They lie in a gap that consumers have crossed. An alert now reports them.
 - **A recreated topic does not get its name back.** Only a 31-bit hash connects the two, and a collision would put a topic under another's access rules.
+  [Backups](shard-backup.md) later added the exact names that running brokers have in memory.

@@ -16,8 +16,9 @@ final class ChainBuilder {
    *
    * @param mayLag the source may lack more than the last moments of the lost log
    * @param mayHideSegments the missing directories may hold a segment of which nothing is known
+   * @param mayMissMoves a replica that the source lists may be absent because a repair moved it
    */
-  record Findings(boolean mayLag, boolean mayHideSegments) {}
+  record Findings(boolean mayLag, boolean mayHideSegments, boolean mayMissMoves) {}
 
   private static final long GAP_SIZE = Segments.MAX_RECORD_COUNT;
 
@@ -86,7 +87,7 @@ final class ChainBuilder {
       List<Copy> copies = evidence.listCopies(segment.getEpoch());
       if (copies.size() >= ReplicaSet.FULL_SIZE
           || (segment.getEpoch() < 0 && !evidence.isKnown(segment))
-          || (findings.mayHideSegments() && !copies.isEmpty() && !showsDeletion(index, segment))) {
+          || (findings.mayHideSegments() && !copies.isEmpty() && (findings.mayMissMoves() || !showsDeletion(index, segment)))) {
         break;
       }
       long nextOffset =

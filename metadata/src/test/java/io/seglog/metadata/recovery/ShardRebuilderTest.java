@@ -98,6 +98,18 @@ class ShardRebuilderTest {
     assertThat(formatChain(state)).isEqualTo(expected);
   }
 
+  /** The first segment has moved from broker 2, and the second is on the missing disks. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1:0-5@012", "1:0-5@023"})
+  void takesNoMovedSegmentOfBackupForDeleted(String source) {
+    ShardState backup = createState(source);
+
+    ShardState state =
+        rebuildState(new RecoverySource("a backup", /* mayLag= */ true, /* isBackup= */ true, () -> backup), "1:0-5s@3 4:9-12s@3", "014", 1);
+
+    assertThat(formatChain(state)).startsWith("0 1:0-5@").contains(" 4:9-12@3 ");
+  }
+
   @Test
   void leavesOneGapPerRecovery() {
     ShardState first = rebuildState(createState("1:0-@012"), "1:0-5s@0", "123", 1);
@@ -173,6 +185,12 @@ class ShardRebuilderTest {
 
   private static ShardState rebuildState(
       ShardState source, String replicas, String missingIds, int generation, boolean mayLag) {
+    return rebuildState(
+        new RecoverySource("a test", mayLag, /* isBackup= */ false, () -> source), replicas, missingIds, generation);
+  }
+
+  private static ShardState rebuildState(
+      RecoverySource source, String replicas, String missingIds, int generation) {
     var inventory = new ShardInventory();
     var absentMembers = new ArrayList<BrokerIdentity>();
     for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
@@ -186,7 +204,7 @@ class ShardRebuilderTest {
         ShardInfo.newBuilder().setLastHash(Integer.MAX_VALUE).setGeneration(generation).build();
     var rebuilder =
         new ShardRebuilder(
-            new RecoverySource("a test", mayLag, () -> source),
+            source,
             inventory,
             new ShardRebuilder.Inputs(shard, absentMembers, 0));
     return ShardSnapshots.decodeState(0, rebuilder.encodeSnapshot());
