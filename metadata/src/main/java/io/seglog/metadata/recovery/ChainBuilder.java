@@ -87,7 +87,9 @@ final class ChainBuilder {
       List<Copy> copies = evidence.listCopies(segment.getEpoch());
       if (copies.size() >= ReplicaSet.FULL_SIZE
           || (segment.getEpoch() < 0 && !evidence.isKnown(segment))
-          || (findings.mayHideSegments() && !copies.isEmpty() && (findings.mayMissMoves() || !showsDeletion(index, segment)))) {
+          || (findings.mayHideSegments()
+              && !copies.isEmpty()
+              && (findings.mayMissMoves() || !showsDeletion(index, segment)))) {
         break;
       }
       long nextOffset =

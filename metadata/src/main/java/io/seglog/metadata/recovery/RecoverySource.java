@@ -18,7 +18,8 @@ import java.util.function.Supplier;
  * @param isBackup the copy may be old enough for repairs to have moved many of its replicas
  * @param stateLoader returns a state that the caller may change; blocks
  */
-public record RecoverySource(String description, boolean mayLag, boolean isBackup, Supplier<ShardState> stateLoader) {
+public record RecoverySource(
+    String description, boolean mayLag, boolean isBackup, Supplier<ShardState> stateLoader) {
   /** Applies all commands of {@code log}, committed or not, to a copy of its state. Blocks. */
   public static ShardState replayLog(int shardId, CapturedLog log) {
     ShardState state =

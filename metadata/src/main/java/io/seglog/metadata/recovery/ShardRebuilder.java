@@ -88,7 +88,8 @@ public final class ShardRebuilder {
     boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
     // No survivor can prove that it received the last commit, which may have opened a segment.
     var findings =
-        new ChainBuilder.Findings(mayLag, lists.missingStorages().size() >= MIN_COPY_COUNT, source.isBackup());
+        new ChainBuilder.Findings(
+            mayLag, lists.missingStorages().size() >= MIN_COPY_COUNT, source.isBackup());
     generation.setLeavesGaps(findings.mayHideSegments() || state.hasPendingGaps());
     topics.forEach(topic -> rebuildTopic(topic, findings));
     report

@@ -105,7 +105,11 @@ class ShardRebuilderTest {
     ShardState backup = createState(source);
 
     ShardState state =
-        rebuildState(new RecoverySource("a backup", /* mayLag= */ true, /* isBackup= */ true, () -> backup), "1:0-5s@3 4:9-12s@3", "014", 1);
+        rebuildState(
+            new RecoverySource("a backup", /* mayLag= */ true, /* isBackup= */ true, () -> backup),
+            "1:0-5s@3 4:9-12s@3",
+            "014",
+            1);
 
     assertThat(formatChain(state)).startsWith("0 1:0-5@").contains(" 4:9-12@3 ");
   }
@@ -186,7 +190,10 @@ class ShardRebuilderTest {
   private static ShardState rebuildState(
       ShardState source, String replicas, String missingIds, int generation, boolean mayLag) {
     return rebuildState(
-        new RecoverySource("a test", mayLag, /* isBackup= */ false, () -> source), replicas, missingIds, generation);
+        new RecoverySource("a test", mayLag, /* isBackup= */ false, () -> source),
+        replicas,
+        missingIds,
+        generation);
   }
 
   private static ShardState rebuildState(
@@ -203,10 +210,7 @@ class ShardRebuilderTest {
     ShardInfo shard =
         ShardInfo.newBuilder().setLastHash(Integer.MAX_VALUE).setGeneration(generation).build();
     var rebuilder =
-        new ShardRebuilder(
-            source,
-            inventory,
-            new ShardRebuilder.Inputs(shard, absentMembers, 0));
+        new ShardRebuilder(source, inventory, new ShardRebuilder.Inputs(shard, absentMembers, 0));
     return ShardSnapshots.decodeState(0, rebuilder.encodeSnapshot());
   }
 

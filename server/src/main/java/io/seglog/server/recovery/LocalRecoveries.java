@@ -188,7 +188,8 @@ final class LocalRecoveries {
           survey,
           new RecoverySource(
               ShardBackups.describeBackup(backup),
-              /* mayLag= */ true, /* isBackup= */ true,
+              /* mayLag= */ true,
+              /* isBackup= */ true,
               () -> ShardSnapshots.decodeState(shard.getShardId(), List.of(state))),
           backup.getPosition().getTerm(),
           control.membership().listLostStorages());
@@ -217,7 +218,7 @@ final class LocalRecoveries {
             "the log %son broker %d, up to index %d"
                 .formatted(hasOwnLog ? "" : "of the parent ", getLocalId(), position.getIndex()),
             missesKnownCommit || survey.findRespondent(ShardReplicaSummary::getCurrent).isEmpty(),
-/* isBackup= */ false,
+            /* isBackup= */ false,
             () -> RecoverySource.replayLog(shardId, log.get())),
         position.getTerm(),
         List.of());

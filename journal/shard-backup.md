@@ -1,0 +1,47 @@
+# Shard backups, and the number of a rebuilt transaction
+
+## Problem
+
+A [recovery](shard-recovery.md) needed one surviving voter. Without one, the records of a shard's topics were all on disk, and nothing could serve them. A restored snapshot alone would
+be worse than none, because a shard calls each replica that it does not know deletable. A backup is therefore only another `RecoverySource`, and the data replicas still decide the chains.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Who captures | The leader, after a ReadIndex | A follower spares the leader a capture, but can be arbitrarily old. The Raft snapshot file is up to one log behind, and can predate a split. |
+| Where the files go | To the command's host, in chunks through any broker | A path on a broker lets a client name files there, and lies on the disks whose loss is the point. |
+| Which shards | The owner of hash 0, then the owner of the hash after each reply's interval | A list of ids from the shard map misses a child that starts meanwhile. In the test, 2 of 7 start times gave one file and 5 gave two. |
+| An existing directory | Refused | Replacing files in place lets a backup after a bad recovery destroy the last good one, and a split narrows the parent's file before the child has one. |
+| Registers | In the file, and never restored | Restoring them when all three acceptors are lost would revive revoked users, and reopen a decided transaction for a zombie's commit. |
+| Missing disks | Also every directory that was ever declared lost and not removed | A survivor's configuration names its voters' directories. A backup cannot name those that joined and were replaced after it. |
+
+**Names of later topics.** A survivor misses seconds of creations, and a backup hours. All of those would become `recovered-ID`, and each recreated name would stay with an empty
+predecessor. Leaders and followers have the exact name in memory, so the inventory now reports it. Epoch floors order the topics of one name, which proves the predecessor's deletion.
+The name is still lost if those brokers have restarted or unloaded the range. Storing it with the replicas would close that, at the cost of a store format change. Configs are not rebuilt, because a loop has only their effective values.
+
+## What failed
+
+- **A moved segment counted as deleted.** The rebuild takes a listed replica's absence as proof of retention, since a survivor that was cut off keeps replicas that others have deleted. After an old
+  backup, a repair explains the absence too, and before a lost segment the start offset passed readable records. I found it by reading; `takesNoMovedSegmentOfBackupForDeleted` gives start offset 9 instead of 0 without the fix.
+  My first version of that test failed with and without the fix, because its epochs were impossible.
+- **A generation number was used twice.** A test destroyed all Raft files within a gossip tick of a recovery, before any broker had saved the new shard map. The coordinator now saves it at once, and a new generation also exceeds the backup's.
+
+## A version 1 transaction without its BEGIN
+
+The suspicion was right. A version 1 batch names only an epoch, which many transactions share. If the rebuild's scan started after the `BEGIN`, it took the epoch's first number, or that of an entry
+that was open in the source. The range then got *that* transaction's outcome, and a `read_committed` consumer received a record of an undecided one. A trim suffices, and no disk need be lost.
+
+| Option | Assessment |
+|---|---|
+| Hide all such records, as an unclean seal does | After a backup, retention leaves a gap in most ranges. Each open version 2 transaction there would be hidden, and then commit. |
+| Read the register during the recovery | Its shards may be the ones that are down. |
+| Mark version 1 batches when they are appended | Exact, but it changes stored batches and their checksums on the append path. |
+| Mark the entry, and let the register decide later (chosen) | The register keeps the last number that a version 1 producer has begun. If that is not above the entry's, the number is exact, so always in version 2. |
+
+In the remaining case the transaction commits only if every candidate has, and an open candidate is fenced, so that no commit succeeds after its records are hidden. A committed transaction
+without a marker can still be hidden if an earlier one of its epoch aborted. That needs a missing `BEGIN` and a missing marker.
+
+The same tests found a second fault. A gap at the *end* of a rebuilt range did not mark its open transactions, so a version 1 batch joined one whose marker might be on the lost disks.
+
+With two of a register's three shards recovered from backups that predate the outcomes, commits, aborts, fences and pending offsets held in both versions. With all three, the ids vanish, and a zombie's commit fails.
