@@ -17,13 +17,15 @@ import java.util.TreeMap;
 public record ClusterSettings(
     List<ConfigEntry> topicDefaults,
     List<String> changedDefaultKeys,
-    NavigableMap<String, Long> quotaBytesByPrefix) {
+    NavigableMap<String, Long> quotaBytesByPrefix,
+    NavigableMap<String, TopicCap> capsByPrefix) {
   public static final ClusterSettings EMPTY = fromSettings(List.of());
 
   /** Ignores removed settings, and the kinds of later releases. */
   public static ClusterSettings fromSettings(Collection<ClusterSetting> settings) {
     var topicDefaults = new ArrayList<ConfigEntry>();
     var quotaBytesByPrefix = new TreeMap<String, Long>();
+    var capsByPrefix = new TreeMap<String, TopicCap>();
     for (ClusterSetting setting : settings) {
       if (setting.getValue().isEmpty()) {
         continue;
@@ -37,6 +39,16 @@ public record ClusterSettings(
                     .build());
         case STORAGE_QUOTA ->
             quotaBytesByPrefix.put(setting.getName(), Long.parseLong(setting.getValue()));
+        case TOPIC_CAP ->
+            capsByPrefix.merge(
+                setting.getName(),
+                new TopicCap(Long.parseLong(setting.getValue()), Long.MAX_VALUE),
+                TopicCap::lowerTo);
+        case RANGE_CAP ->
+            capsByPrefix.merge(
+                setting.getName(),
+                new TopicCap(Long.MAX_VALUE, Long.parseLong(setting.getValue())),
+                TopicCap::lowerTo);
         case FEATURE, UNRECOGNIZED -> {}
       }
     }
@@ -48,6 +60,7 @@ public record ClusterSettings(
     return new ClusterSettings(
         List.copyOf(topicDefaults),
         changedDefaultKeys,
-        Collections.unmodifiableNavigableMap(quotaBytesByPrefix));
+        Collections.unmodifiableNavigableMap(quotaBytesByPrefix),
+        Collections.unmodifiableNavigableMap(capsByPrefix));
   }
 }

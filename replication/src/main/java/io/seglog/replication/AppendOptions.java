@@ -1,5 +1,6 @@
 package io.seglog.replication;
 
+import io.seglog.replication.fairness.AppendSender;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param isClientNearby whether the client is known to be in this broker's data center
  * @param awaitsSegment whether the append waits, or fails, if its range has no writable segment
  * @param verdict the conclusion from an earlier {@link AppendListener#onComparisonRequired}
+ * @param sender the connection whose share the batch counts toward, if a client has sent it
  */
 public record AppendOptions(
     long writerKey,
@@ -18,7 +20,8 @@ public record AppendOptions(
     GapPolicy gapPolicy,
     RecordCheck recordCheck,
     @Nullable Verdict verdict,
-    TransactionMode transactionMode) {
+    TransactionMode transactionMode,
+    @Nullable AppendSender sender) {
 
   /** When the {@link BatchOrder#OLDEST} batch of a known producer may follow a sequence gap. */
   public enum GapPolicy {
@@ -47,8 +50,14 @@ public record AppendOptions(
    */
   public record Verdict(long newestOffset, boolean isNewBatch) {}
 
-  /** Returns the options for a producer whose sequences identify its batches. */
+  /** Returns the options for batches that count toward no share. */
   public static AppendOptions ofWriter(long writerKey, boolean isClientNearby) {
+    return ofWriter(writerKey, isClientNearby, /* sender= */ null);
+  }
+
+  /** Returns the options for a producer whose sequences identify its batches. */
+  public static AppendOptions ofWriter(
+      long writerKey, boolean isClientNearby, @Nullable AppendSender sender) {
     return new AppendOptions(
         writerKey,
         isClientNearby,
@@ -57,12 +66,21 @@ public record AppendOptions(
         GapPolicy.REFUSE,
         RecordCheck.NONE,
         /* verdict= */ null,
-        TransactionMode.NONE);
+        TransactionMode.NONE,
+        sender);
   }
 
   public AppendOptions withSegmentWait(boolean awaits) {
     return new AppendOptions(
-        writerKey, isClientNearby, awaits, order, gapPolicy, recordCheck, verdict, transactionMode);
+        writerKey,
+        isClientNearby,
+        awaits,
+        order,
+        gapPolicy,
+        recordCheck,
+        verdict,
+        transactionMode,
+        sender);
   }
 
   public AppendOptions withOrder(BatchOrder newOrder, GapPolicy newGapPolicy) {
@@ -74,7 +92,8 @@ public record AppendOptions(
         newGapPolicy,
         recordCheck,
         verdict,
-        transactionMode);
+        transactionMode,
+        sender);
   }
 
   public AppendOptions withRecordCheck(RecordCheck check) {
@@ -86,14 +105,23 @@ public record AppendOptions(
         gapPolicy,
         check,
         verdict,
-        transactionMode);
+        transactionMode,
+        sender);
   }
 
   public AppendOptions withTransactionMode(TransactionMode mode) {
     return mode == transactionMode
         ? this
         : new AppendOptions(
-            writerKey, isClientNearby, awaitsSegment, order, gapPolicy, recordCheck, verdict, mode);
+            writerKey,
+            isClientNearby,
+            awaitsSegment,
+            order,
+            gapPolicy,
+            recordCheck,
+            verdict,
+            mode,
+            sender);
   }
 
   /** An append with a verdict precedes those that wait for a segment, which arrived after it. */
@@ -106,6 +134,7 @@ public record AppendOptions(
         gapPolicy,
         recordCheck,
         new Verdict(newestOffset, isNewBatch),
-        transactionMode);
+        transactionMode,
+        sender);
   }
 }

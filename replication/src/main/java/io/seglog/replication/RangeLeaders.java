@@ -3,6 +3,7 @@ package io.seglog.replication;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.replication.fairness.AppendSender;
 import java.util.function.Consumer;
 
 /**
@@ -28,6 +29,12 @@ public interface RangeLeaders {
    * lost its leader, the reader misses nothing, and its recovery gets no priority.
    */
   void loadRange(RangeId rangeId, long offset, Consumer<Result<LeaderRange>> callback);
+
+  /**
+   * Ends a request whose batches had {@code sender} in their options. Returns true if the sender
+   * has used its share, and must pause until {@code callback} runs, which is never inline.
+   */
+  boolean completeRequest(AppendSender sender, Runnable callback);
 
   /**
    * Returns whether accepted appends fill their memory budget. A listener then pauses the

@@ -87,6 +87,11 @@ public final class PacingPolicy {
     }
   }
 
+  /** Records that a sender is paused until earlier appends commit, so any delay lowers its rate. */
+  public void recordWaitingSender() {
+    deferrableShare = 0;
+  }
+
   /** Identifies the window to which {@link #addConcurrency} adds. */
   public long getWindowStartNanos() {
     return windowStartNanos;

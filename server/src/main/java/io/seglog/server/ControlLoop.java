@@ -72,6 +72,7 @@ public record ControlLoop(
             broker.identity().getIncarnation(),
             /* loopIndex= */ 0);
     shardServer.setRegisterClient(registers);
+    shardServer.setRouter(router, membership.getShardMap());
     var access = new AccessService(rpc, membership, registers, broker.security());
     AccessHandler.registerMethods(rpc, access);
     rpc.setClientCallObserver(NativeAudit::observeCall);

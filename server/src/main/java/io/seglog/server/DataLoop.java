@@ -74,7 +74,8 @@ public record DataLoop(
       ControlLoop control,
       DataLoopContext context) {
     BrokerRelay.registerHandler(context.rpc(), context.membership());
-    var replication = new Replication(context, broker.host(), broker.disk());
+    var replication =
+        new Replication(context, broker.host(), broker.disk(), broker.recentTenants());
     replication.watchShardGenerations(control.membership().getShardMap());
     replication.serveTransactions(
         control.transactions().createLoopResolver(context.rpc(), context.loopIndex()));

@@ -4,14 +4,18 @@ import io.seglog.cli.output.Terminal;
 import io.seglog.protocol.message.QuotaUsage;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.runtime.config.Units;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code seglog quota}. */
-@Command(description = "Limits the bytes that the topics with a name prefix may store.")
+@Command(description = "Limits the stored bytes, the topics and the ranges of a name prefix.")
 public final class QuotaCommand {
   private static final String PREFIX_DESCRIPTION = "Start of the topic names, without a wildcard.";
 
@@ -19,6 +23,19 @@ public final class QuotaCommand {
     QuotaRow(QuotaUsage quota) {
       this(quota.getPrefix(), quota.getLimitBytes(), quota.getStoredBytes(), quota.getExceeded());
     }
+  }
+
+  record CapRow(String prefix, @Nullable Long maxTopics, @Nullable Long maxRanges) {}
+
+  static final class CapOptions {
+    @Option(names = "--topics", paramLabel = "N", description = "Limit on the number of topics.")
+    @Nullable Long maxTopicCount;
+
+    @Option(
+        names = "--ranges",
+        paramLabel = "N",
+        description = "Limit on the ranges of all topics.")
+    @Nullable Long maxRangeCount;
   }
 
   private final Terminal terminal;
@@ -73,5 +90,61 @@ public final class QuotaCommand {
     UsageReport report = options.callAdmin(admin -> admin.getUsage(prefix, 1));
     terminal.printRows(options.json, report.getQuotasList().stream().map(QuotaRow::new).toList());
     UsageCommand.requireCompleteReport(terminal, report);
+  }
+
+  @Command(
+      name = "cap",
+      description = "Caps the topics or ranges of a prefix. Creations beyond a cap are refused.",
+      footer = "  seglog quota cap payments. --topics 500 --ranges 6000")
+  void setCaps(
+      @Parameters(paramLabel = "PREFIX", description = PREFIX_DESCRIPTION) String prefix,
+      @ArgGroup(exclusive = false, multiplicity = "1") CapOptions caps,
+      @Mixin ClientOptions options) {
+    Long maxTopicCount = caps.maxTopicCount;
+    Long maxRangeCount = caps.maxRangeCount;
+    if (maxTopicCount != null) {
+      options.callAdmin(admin -> admin.setTopicCap(prefix, maxTopicCount));
+    }
+    if (maxRangeCount != null) {
+      options.callAdmin(admin -> admin.setRangeCap(prefix, maxRangeCount));
+    }
+    terminal.printRows(
+        options.json,
+        readCaps(options).stream().filter(row -> row.prefix().equals(prefix)).toList());
+  }
+
+  @Command(
+      name = "uncap",
+      description = "Removes the caps of a prefix.",
+      footer = "  seglog quota uncap payments.")
+  void removeCaps(
+      @Parameters(paramLabel = "PREFIX", description = PREFIX_DESCRIPTION) String prefix,
+      @Mixin ClientOptions options) {
+    options.callAdmin(admin -> admin.removeCaps(prefix));
+    terminal.printResult(
+        options.json, Map.of("prefix", prefix), "Prefix %s has no cap".formatted(prefix));
+  }
+
+  @Command(
+      name = "caps",
+      description = "Lists the caps on topics and ranges.",
+      footer = "  seglog quota caps")
+  void listCaps(@Mixin ClientOptions options) {
+    terminal.printRows(options.json, readCaps(options));
+  }
+
+  private static List<CapRow> readCaps(ClientOptions options) {
+    return options.callAdmin(admin ->
+        admin
+            .getTopicCaps()
+            .thenCombine(
+                admin.getRangeCaps(),
+                (topicCaps, rangeCaps) ->
+                    Stream.concat(topicCaps.keySet().stream(), rangeCaps.keySet().stream())
+                        .distinct()
+                        .sorted()
+                        .map(prefix ->
+                            new CapRow(prefix, topicCaps.get(prefix), rangeCaps.get(prefix)))
+                        .toList()));
   }
 }

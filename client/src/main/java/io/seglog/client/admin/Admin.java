@@ -40,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,15 +183,40 @@ public final class Admin {
 
   /** Limits the total size of the topics whose names start with {@code prefix}. */
   public CompletableFuture<Void> setStorageQuota(String prefix, long limitBytes) {
-    return changeSettings(
-            ClusterSetting.Kind.STORAGE_QUOTA, Map.of(prefix, String.valueOf(limitBytes)), Set.of())
-        .thenAccept(_ -> {});
+    return setPrefixLimit(ClusterSetting.Kind.STORAGE_QUOTA, prefix, limitBytes);
   }
 
   /** Succeeds also if {@code prefix} has no quota. */
   public CompletableFuture<Void> removeStorageQuota(String prefix) {
     return changeSettings(ClusterSetting.Kind.STORAGE_QUOTA, Map.of(), Set.of(prefix))
         .thenAccept(_ -> {});
+  }
+
+  /** Limits the number of topics whose names start with {@code prefix}. */
+  public CompletableFuture<Void> setTopicCap(String prefix, long maxTopicCount) {
+    return setPrefixLimit(ClusterSetting.Kind.TOPIC_CAP, prefix, maxTopicCount);
+  }
+
+  /** Limits the number of ranges of all topics whose names start with {@code prefix}. */
+  public CompletableFuture<Void> setRangeCap(String prefix, long maxRangeCount) {
+    return setPrefixLimit(ClusterSetting.Kind.RANGE_CAP, prefix, maxRangeCount);
+  }
+
+  /** Removes both caps of {@code prefix}. Succeeds also if it has none. */
+  public CompletableFuture<Void> removeCaps(String prefix) {
+    return CompletableFuture.allOf(
+        changeSettings(ClusterSetting.Kind.TOPIC_CAP, Map.of(), Set.of(prefix)),
+        changeSettings(ClusterSetting.Kind.RANGE_CAP, Map.of(), Set.of(prefix)));
+  }
+
+  /** Returns the values of {@link #setTopicCap} by prefix. */
+  public CompletableFuture<Map<String, Long>> getTopicCaps() {
+    return listPrefixLimits(ClusterSetting.Kind.TOPIC_CAP);
+  }
+
+  /** Returns the values of {@link #setRangeCap} by prefix. */
+  public CompletableFuture<Map<String, Long>> getRangeCaps() {
+    return listPrefixLimits(ClusterSetting.Kind.RANGE_CAP);
   }
 
   /** Returns the users, rules and client quotas of {@code principal}, or all if it is empty. */
@@ -311,6 +337,22 @@ public final class Admin {
   public CompletableFuture<Empty> initializeCluster(int shardCount, int minBrokerCount) {
     return loop.submitOperation(
         callback -> getCore().initializeCluster(shardCount, minBrokerCount, callback));
+  }
+
+  private CompletableFuture<Void> setPrefixLimit(
+      ClusterSetting.Kind kind, String prefix, long limit) {
+    return changeSettings(kind, Map.of(prefix, String.valueOf(limit)), Set.of())
+        .thenAccept(_ -> {});
+  }
+
+  private CompletableFuture<Map<String, Long>> listPrefixLimits(ClusterSetting.Kind kind) {
+    return loop.<Map<String, String>>submitOperation(
+            callback -> getCore().listClusterSettings(kind, callback))
+        .thenApply(values ->
+            values.entrySet().stream()
+                .collect(
+                    Collectors.toMap(
+                        Map.Entry::getKey, entry -> Long.parseLong(entry.getValue()))));
   }
 
   private CompletableFuture<Map<String, String>> changeSettings(

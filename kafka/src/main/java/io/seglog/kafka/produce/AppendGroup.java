@@ -16,6 +16,7 @@ import io.seglog.replication.AppendOptions;
 import io.seglog.replication.AppendOptions.GapPolicy;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
+import io.seglog.replication.fairness.AppendSender;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -32,6 +33,7 @@ final class AppendGroup implements KafkaAppendListener {
   private final RangeServices owner;
   private final KafkaConnection connection;
   private final long clientKey;
+  private final AppendSender sender;
   private final PendingProduce produce;
   private final ClientProfile profile;
   private final long retryTimeoutNanos;
@@ -56,6 +58,10 @@ final class AppendGroup implements KafkaAppendListener {
     notBeforeNanos = produce.getNotBeforeNanos();
     KafkaCall<ProduceRequest> call = produce.getCall();
     connection = call.getConnection();
+    sender =
+        connection
+            .getState(LoopSenders.class, LoopSenders::new)
+            .getSender(owner.context().loopIndex());
     clientKey =
         ((long) connection.getRemoteAddress().host().hashCode() << Integer.SIZE)
             + call.getHeader().clientId().hashCode();
@@ -94,7 +100,9 @@ final class AppendGroup implements KafkaAppendListener {
     GapPolicy gapPolicy =
         profile.failsOnSequenceError() ? GapPolicy.ALLOW_AFTER_UNCLEAN_SEAL : GapPolicy.REFUSE;
     return AppendOptions.ofWriter(
-            sequence == null ? clientKey : sequence.producerId(), /* isClientNearby= */ false)
+            sequence == null ? clientKey : sequence.producerId(),
+            /* isClientNearby= */ false,
+            sender)
         .withTransactionMode(append.getTransactionMode())
         .withOrder(append.getOrder(), gapPolicy)
         .withSegmentWait(mayAwaitSegment(tag));
@@ -194,9 +202,12 @@ final class AppendGroup implements KafkaAppendListener {
       appends.get(tag).submitBatch(owner, appendersByLoop, this, tag);
     }
     RangeLeaders leaders = owner.leaders();
-    if (leaders.isBacklogged()) {
+    Runnable resumeTask = () -> context.returnFromLoop(owner, connection::resumeReading);
+    if (leaders.completeRequest(sender, resumeTask)) {
       context.returnFromLoop(owner, connection::pauseReading);
-      leaders.awaitCapacity(() -> context.returnFromLoop(owner, connection::resumeReading));
+    } else if (leaders.isBacklogged()) {
+      context.returnFromLoop(owner, connection::pauseReading);
+      leaders.awaitCapacity(resumeTask);
     }
   }
 

@@ -16,7 +16,10 @@ import io.seglog.replication.AppendOptions.GapPolicy;
 import io.seglog.replication.BatchOrder;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.TransactionMode;
+import io.seglog.replication.fairness.AppendSender;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.rpc.RpcCall;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that an {@link AppendForwarder} has sent to this leader, and the request's encoding. */
@@ -24,11 +27,22 @@ final class ForwardedBatch implements KafkaAppendListener {
   static final RpcMethod<ForwardAppend, ForwardedAppend> METHOD =
       new RpcMethod<>(MessageType.FORWARD_APPEND, ForwardAppend.parser(), ForwardedAppend.parser());
 
+  /** Well below the forwarder's timeout. */
+  private static final long MAX_SHARE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final RpcCall<ForwardAppend, ForwardedAppend> call;
   private final ForwardOrderGuard.@Nullable Backlog backlog;
   private final RefusedRounds refusedRounds;
   private final @Nullable Round round;
   private final ForwardedAppend.Builder response = ForwardedAppend.newBuilder();
+
+  /**
+   * Set while the tenant has used its share. The channel also carries other tenants' batches and
+   * cannot pause, so the response waits instead, and with it the producer's next request.
+   */
+  private @Nullable Cancellable shareTimeout;
+
+  private boolean holdsResponse;
 
   private ForwardedBatch(
       RpcCall<ForwardAppend, ForwardedAppend> call,
@@ -55,6 +69,9 @@ final class ForwardedBatch implements KafkaAppendListener {
             .setWriterKey(options.writerKey())
             .setSkipsSegmentWait(!options.awaitsSegment())
             .setOrder(ForwardAppend.Order.valueOf(options.order().name()));
+    if (options.sender() != null && options.sender().getPrincipalName() != null) {
+      request.setPrincipalName(options.sender().getPrincipalName());
+    }
     return switch (check) {
       case null -> request;
       case SequenceReuse reuse ->
@@ -88,16 +105,24 @@ final class ForwardedBatch implements KafkaAppendListener {
       call.sendFailure(refusal);
       return;
     }
+    var sender = new AppendSender(request.hasPrincipalName() ? request.getPrincipalName() : null);
+    var forwarded = new ForwardedBatch(call, backlog, appender.getRefusedRounds(), round);
     appender.appendBatch(
         rangeId,
         batch,
-        AppendOptions.ofWriter(request.getWriterKey(), /* isClientNearby= */ false)
+        AppendOptions.ofWriter(request.getWriterKey(), /* isClientNearby= */ false, sender)
             .withTransactionMode(TransactionMode.valueOf(request.getTransactionMode().name()))
             .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW)
             .withSegmentWait(!request.getSkipsSegmentWait()),
         readDuplicateCheck(request, batch),
-        new ForwardedBatch(call, backlog, appender.getRefusedRounds(), round),
+        forwarded,
         /* tag= */ 0);
+    if (appender.completeRequest(sender, forwarded::releaseResponse)) {
+      forwarded.shareTimeout =
+          call.getChannel()
+              .getEventLoop()
+              .schedule(MAX_SHARE_WAIT_NANOS, forwarded::releaseResponse);
+    }
   }
 
   @Override
@@ -110,8 +135,22 @@ final class ForwardedBatch implements KafkaAppendListener {
     if (backlog != null) {
       backlog.recordCommit();
     }
-    call.sendResponse(
-        response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset()).build());
+    response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset());
+    if (shareTimeout == null) {
+      call.sendResponse(response.build());
+    } else {
+      holdsResponse = true;
+    }
+  }
+
+  private void releaseResponse() {
+    if (shareTimeout != null) {
+      shareTimeout.cancel();
+      shareTimeout = null;
+      if (holdsResponse) {
+        call.sendResponse(response.build());
+      }
+    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.replication.AppendOptions;
+import io.seglog.replication.fairness.AppendSender;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +40,11 @@ public final class LocalAppender {
 
   RefusedRounds getRefusedRounds() {
     return refusedRounds;
+  }
+
+  /** As {@link io.seglog.replication.RangeLeaders#completeRequest}. */
+  boolean completeRequest(AppendSender sender, Runnable callback) {
+    return loop.leaders().completeRequest(sender, callback);
   }
 
   /** As {@link io.seglog.replication.RangeLeaders#appendBatch}. */

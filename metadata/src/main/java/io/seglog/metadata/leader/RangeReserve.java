@@ -19,7 +19,7 @@ import java.util.OptionalLong;
  */
 final class RangeReserve {
   /** Also bounds the topics that one check visits. */
-  private static final int MAX_SMALL_PREFIX_RANGE_COUNT = 256;
+  static final int MAX_SMALL_PREFIX_RANGE_COUNT = 256;
 
   /** What a proposed command adds. {@code maxRangeCount} is present if the reserve limits it. */
   record Growth(String prefix, long rangeCount, long topicBytes, OptionalLong maxRangeCount) {}

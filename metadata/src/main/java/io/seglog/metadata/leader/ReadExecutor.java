@@ -12,6 +12,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.PrefixCount;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.List;
@@ -32,6 +33,7 @@ final class ReadExecutor {
   private final RangeLeaderAssigner assigner;
   private final RangeBudget budget;
   private final ShardClock clock;
+  private final TopicCapGate caps;
   private final PendingOffsetResolver pendingOffsets;
   private final BatchScheduler<Read> scheduler;
   private final LongAdder readCount;
@@ -44,7 +46,9 @@ final class ReadExecutor {
       RangeLeaderAssigner assigner,
       RangeBudget budget,
       ShardClock clock,
-      PendingOffsetResolver pendingOffsets) {
+      PendingOffsetResolver pendingOffsets,
+      TopicCapGate caps) {
+    this.caps = caps;
     this.pendingOffsets = pendingOffsets;
     this.clock = clock;
     this.budget = budget;
@@ -143,6 +147,11 @@ final class ReadExecutor {
       LookupTopic lookup = read.operation().getLookupTopic();
       read.complete(
           state.getTopics().resolveTopic(lookup).map(topic -> encodeLookup(lookup, topic)));
+    } else if (read.operation().hasCountPrefix()) {
+      PrefixCount count = caps.countPrefix(read.operation().getCountPrefix().getPrefix());
+      read.complete(
+          Result.ofValue(
+              OperationResult.newBuilder().setPrefixCount(count).build().toByteString()));
     } else if (read.operation().hasGetShardHealth()) {
       ShardHealthScanner.scanShard(
           read.operation().getGetShardHealth(),

@@ -16,12 +16,13 @@ import java.util.function.IntSupplier;
  */
 final class ShardCapacity {
 
-  private static final long RANGE_SIZE_BYTES = 96;
+  static final long RANGE_SIZE_BYTES = 96;
 
   /** Committed offsets may add this fraction of a shard's share to its topics and ranges. */
   private static final int OFFSET_SHARE_DIVISOR = 2;
 
   private static final int RESERVE_DIVISOR = 16;
+  private static final int FULL_VOTER_RESERVE_DIVISOR = 64;
 
   /** Registers may add this fraction of a shard's share. */
   private static final int REGISTER_SHARE_DIVISOR = 4;
@@ -112,6 +113,11 @@ final class ShardCapacity {
   long computeReservedRangeCount() {
     return Math.ceilDiv(
         Math.min(computeShareBytes() / RANGE_SIZE_BYTES, maxRangeCount), RESERVE_DIVISOR);
+  }
+
+  /** Returns the size of the {@link FullVoterReserve}. */
+  long computeFullVoterReserveBytes() {
+    return computeShareBytes() / FULL_VOTER_RESERVE_DIVISOR;
   }
 
   /** The last eighth is a reserve for existing keys. */

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
+import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.health.ReplicaClassifier;
@@ -11,6 +12,9 @@ import io.seglog.metadata.hosting.ShardGroup;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.LoopLoad;
@@ -18,6 +22,7 @@ import io.seglog.runtime.PacingPolicy;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -36,6 +41,8 @@ record ShardContext(
     ShardCapacity capacity,
     Supplier<RegisterClient> registers,
     Supplier<TransactionResolver> transactions,
+    Supplier<MetadataService> router,
+    Supplier<List<ShardInfo>> shardLister,
     Executor guard) {
   private static final long REPLICA_CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -46,7 +53,9 @@ record ShardContext(
       Settings settings,
       ShardCapacity capacity,
       Supplier<RegisterClient> registers,
-      Supplier<TransactionResolver> transactions) {
+      Supplier<TransactionResolver> transactions,
+      Supplier<MetadataService> router,
+      Supplier<List<ShardInfo>> shardLister) {
     this(
         rpc,
         new BrokerRelay(rpc, membership),
@@ -59,6 +68,8 @@ record ShardContext(
         capacity,
         registers,
         transactions,
+        router,
+        shardLister,
         Runnable::run);
   }
 
@@ -77,6 +88,8 @@ record ShardContext(
         capacity.forShard(() -> group.getShardInfo().getIntervalEpoch()),
         registers,
         transactions,
+        router,
+        shardLister,
         group::runGuarded);
   }
 
@@ -96,6 +109,15 @@ record ShardContext(
         request,
         REPLICA_CALL_TIMEOUT_NANOS,
         (result, _) -> guard.execute(() -> callback.accept(result)));
+  }
+
+  /** Executes {@code operation} on another shard. */
+  void submitOperation(
+      Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+    router
+        .get()
+        .submitOperation(
+            operation, timeoutNanos, result -> guard.execute(() -> callback.accept(result)));
   }
 
   private record GuardedEventLoop(EventLoop delegate, Executor guard) implements EventLoop {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.seglog.membership.Membership;
 import io.seglog.membership.Placement;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.hosting.ShardApplication;
 import io.seglog.metadata.hosting.ShardGroup;
@@ -37,6 +39,8 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   private final ShardContext context;
   private final Map<Integer, HostedShard> shardsById = new TreeMap<>();
   private @Nullable RegisterClient registers;
+  private @Nullable MetadataService router;
+  private @Nullable ShardMap shardMap;
   private @Nullable TransactionResolver transactions;
 
   public ShardServer(RpcNode rpc, Membership membership, Placement placement, Settings settings) {
@@ -49,7 +53,9 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
             settings,
             new ShardCapacity(settings, memory, shardsById.values(), () -> 0),
             () -> requireNonNull(registers),
-            () -> requireNonNull(transactions));
+            () -> requireNonNull(transactions),
+            () -> requireNonNull(router),
+            () -> requireNonNull(shardMap).listShards());
     rpc.registerMethod(Operations.SHARD_REQUEST, this::dispatchRequest);
     rpc.registerMethod(
         Operations.READ_REPLICA_TOPIC,
@@ -106,6 +112,12 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   /** Gives the leaders their proposer. Call it in the task that creates this server. */
   public void setRegisterClient(RegisterClient client) {
     registers = client;
+  }
+
+  /** Lets the leaders count capped prefixes. Call it in the task that creates this server. */
+  public void setRouter(MetadataService router, ShardMap shardMap) {
+    this.router = router;
+    this.shardMap = shardMap;
   }
 
   /** Lets the leaders resolve pending offsets. Call it in the task that creates this server. */

@@ -34,6 +34,7 @@ public enum OperationClass {
       case LOOKUP_TOPIC,
           CHECK_CHANGE,
           SPLIT_SHARD_ID,
+          COUNT_PREFIX,
           LIST_SEGMENTS,
           FETCH_OFFSETS,
           CHECK_GROUP_EPOCH,

@@ -68,6 +68,7 @@ public final class Operations {
       case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
       case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
       case SPLIT_SHARD_ID -> OptionalInt.of(operation.getSplitShardId());
+      case COUNT_PREFIX -> OptionalInt.of(operation.getCountPrefix().getShardId());
       case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
       case RESUME_CLEANUP -> OptionalInt.of(operation.getResumeCleanup().getShardId());
       default -> OptionalInt.empty();
@@ -102,6 +103,7 @@ public final class Operations {
       case LIST_TOPICS,
           LIST_GROUP_TOPICS,
           LIST_REPLICAS,
+          COUNT_PREFIX,
           GET_SHARD_HEALTH,
           RESUME_CLEANUP,
           SPLIT_SHARD_ID,

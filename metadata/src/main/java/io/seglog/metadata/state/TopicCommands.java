@@ -85,18 +85,19 @@ final class TopicCommands {
     long key = computeCreateKey(topicId);
     ErrorCode firstOutcome = creates.findOutcome(key);
     if (firstOutcome != null) {
-      return repeatCreateOutcome(create, firstOutcome, context);
+      return repeatCreateOutcome(command, firstOutcome, context);
     }
     Failure horizonFailure = creates.checkIssueTime(create.getIssuedAtMillis(), context);
     if (horizonFailure != null) {
       return Result.ofFailure(horizonFailure);
     }
     boolean exists = existing != null || topics.containsTopic(topicId);
-    if (exists || !hasCapacity(create.getRangeCount(), context)) {
+    ErrorCode outcome =
+        exists ? ErrorCode.TOPIC_EXISTS : checkGrowth(create.getRangeCount(), command, context);
+    if (outcome != RequestHistory.SUCCESS) {
       // Without the record, a delayed attempt could succeed after this definite refusal.
-      ErrorCode refusal = exists ? ErrorCode.TOPIC_EXISTS : ErrorCode.INVALID_REQUEST;
-      creates.recordOutcome(key, create.getIssuedAtMillis(), refusal, context);
-      return repeatCreateOutcome(create, refusal, context);
+      creates.recordOutcome(key, create.getIssuedAtMillis(), outcome, context);
+      return repeatCreateOutcome(command, outcome, context);
     }
     boolean hasNewName =
         context.version() >= DELETED_NAMES_COMMAND_VERSION
@@ -118,7 +119,7 @@ final class TopicCommands {
       return createMismatchFailure();
     }
     if (firstOutcome != RequestHistory.SUCCESS) {
-      return createCapacityFailure(context);
+      return createCapacityFailure(firstOutcome, command, context);
     }
     return topic.isSuccess()
         ? createReply(topic.getValue())
@@ -195,11 +196,10 @@ final class TopicCommands {
       alters.recordOutcome(key, alter.getIssuedAtMillis(), ErrorCode.CONFIG_MISMATCH, context);
       return createMismatchFailure();
     }
-    boolean hasCapacity = hasCapacity(newRangeCount - oldRangeCount, context);
-    ErrorCode outcome = hasCapacity ? RequestHistory.SUCCESS : ErrorCode.INVALID_REQUEST;
+    ErrorCode outcome = checkGrowth(newRangeCount - oldRangeCount, command, context);
     alters.recordOutcome(key, alter.getIssuedAtMillis(), outcome, context);
-    if (!hasCapacity) {
-      return createCapacityFailure(context);
+    if (outcome != RequestHistory.SUCCESS) {
+      return createCapacityFailure(outcome, command, context);
     }
     TopicConfig oldConfig = topic.getConfig();
     changeTopic(topic, newRangeCount, listConfigChanges(topic, command, context), command, context);
@@ -249,9 +249,15 @@ final class TopicCommands {
     topic.incrementVersion();
   }
 
-  private boolean hasCapacity(int addedRangeCount, CommandContext context) {
+  /** Returns the outcome of a command that adds {@code addedRangeCount} ranges. */
+  private ErrorCode checkGrowth(int addedRangeCount, Command command, CommandContext context) {
+    if (addedRangeCount > 0 && !command.getCapRefusal().isEmpty()) {
+      return ErrorCode.STORAGE_QUOTA_EXCEEDED;
+    }
     return addedRangeCount == 0
-        || topics.getRangeCount() + addedRangeCount <= context.maxRangeCount();
+            || topics.getRangeCount() + addedRangeCount <= context.maxRangeCount()
+        ? RequestHistory.SUCCESS
+        : ErrorCode.INVALID_REQUEST;
   }
 
   private Result<Reply> createReply(Topic topic) {
@@ -259,7 +265,8 @@ final class TopicCommands {
   }
 
   private static Result<Reply> repeatCreateOutcome(
-      CreateTopic create, ErrorCode outcome, CommandContext context) {
+      Command command, ErrorCode outcome, CommandContext context) {
+    CreateTopic create = command.getOperation().getCreateTopic();
     if (outcome == RequestHistory.SUCCESS) {
       return createRemovedTopicReply(
           TopicInfo.newBuilder().setName(create.getName()).setTopicId(create.getTopicId()));
@@ -267,7 +274,7 @@ final class TopicCommands {
     return outcome == ErrorCode.TOPIC_EXISTS
         ? Result.ofFailure(
             outcome, "topic " + Failures.quoteText(create.getName()) + " already exists")
-        : createCapacityFailure(context);
+        : createCapacityFailure(outcome, command, context);
   }
 
   /** Repeats the success of a request whose topic has since been removed, so it has no routes. */
@@ -275,7 +282,15 @@ final class TopicCommands {
     return Result.ofValue(OperationResult.newBuilder().setTopic(topic)::build);
   }
 
-  private static Result<Reply> createCapacityFailure(CommandContext context) {
+  private static Result<Reply> createCapacityFailure(
+      ErrorCode outcome, Command command, CommandContext context) {
+    if (outcome == ErrorCode.STORAGE_QUOTA_EXCEEDED) {
+      return Result.ofFailure(
+          outcome,
+          command.getCapRefusal().isEmpty()
+              ? "the first attempt would have exceeded the cap of the topic's prefix"
+              : command.getCapRefusal());
+    }
     return Result.ofFailure(
         ErrorCode.INVALID_REQUEST,
         "the topic's shard would exceed maxRangeCount=%d, which follows from metadata.shard.max.ranges and metadata.state.bytes"

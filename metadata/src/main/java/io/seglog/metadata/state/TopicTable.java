@@ -75,7 +75,7 @@ public final class TopicTable {
   }
 
   /** Returns a view of the topics from {@code firstName} on, in name order. */
-  Collection<Topic> listTopicsFrom(String firstName) {
+  public Collection<Topic> listTopicsFrom(String firstName) {
     return topicsByName.tailMap(firstName).values();
   }
 

@@ -53,12 +53,17 @@ public final class AppendFrames {
 
   public static void readAppends(ByteBuf payload, BatchView batch, AppendHandler handler) {
     while (payload.isReadable()) {
-      Frames.requireReadable(payload, Integer.BYTES + RangeId.SIZE_BYTES, "append entry");
-      int tag = payload.readInt();
-      RangeId rangeId = RangeId.readFrom(payload);
-      Frames.readBatch(payload, batch);
-      handler.onAppend(tag, rangeId, batch);
+      readAppend(payload, batch, handler);
     }
+  }
+
+  /** Reads one entry. */
+  public static void readAppend(ByteBuf payload, BatchView batch, AppendHandler handler) {
+    Frames.requireReadable(payload, Integer.BYTES + RangeId.SIZE_BYTES, "append entry");
+    int tag = payload.readInt();
+    RangeId rangeId = RangeId.readFrom(payload);
+    Frames.readBatch(payload, batch);
+    handler.onAppend(tag, rangeId, batch);
   }
 
   /** Returns whether the sender of {@code tag} appears to know the route of {@code epoch}. */

@@ -294,6 +294,7 @@ final class LeaderStream {
         replicas.applySeal(seal);
         receivedEntryCount++;
       }
+      case ReplicationFrames.TENANTS -> context.sharing().recordLeaderSummary(slot);
       case ReplicationFrames.DETACH -> closeSlot(slot);
       case ReplicationFrames.PING -> {
         pingCount++;
@@ -416,7 +417,10 @@ final class LeaderStream {
     ByteBuf frame =
         channel.allocateMessage(
             MessageType.REPLICATE_ACKNOWLEDGEMENT, ReplicationFrames.ACKNOWLEDGEMENT_HEADER_BYTES);
-    frame.writeLong(durableEntryCount).writeLong(pingCount);
+    frame
+        .writeLong(durableEntryCount)
+        .writeLong(pingCount)
+        .writeInt(context.sharing().getBrokerSummary());
     for (SegmentId segmentId : unsentRejections) {
       Frames.writeMessage(frame, segmentId.toKey());
     }

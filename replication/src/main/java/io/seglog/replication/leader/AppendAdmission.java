@@ -1,5 +1,7 @@
 package io.seglog.replication.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.membership.Membership;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
@@ -16,7 +18,9 @@ import io.seglog.replication.producer.ProducerUsage;
 import io.seglog.runtime.config.HeapEstimates;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.memory.MemoryTree;
+import io.seglog.runtime.metrics.LabeledCounter;
 import io.seglog.storage.SegmentStore;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,7 @@ final class AppendAdmission {
   private static final int RESERVE_DIVISOR = 16;
 
   private static final int SPARE_MEMORY_DIVISOR = 4;
+  private static final int MAX_SERIES_COUNT = 100;
 
   private final Membership membership;
   private final MemoryTree memory;
@@ -44,10 +49,14 @@ final class AppendAdmission {
   private final long brokerMaxBatchBytes;
   private final long maxRangeCount;
   private final long maxProducerCount;
+  private final PrefixReserve rangeReserve;
+  private final PrefixReserve producerReserve;
+  private final LabeledCounter stateRefusalCounts;
   private final LongAdder overloadCount;
   private final LongAdder throttledProducerCount;
   private final LongAdder quotaRefusalCount;
   private final ProducerUsage producerUsage = new ProducerUsage();
+  private final PrefixTable prefixes = new PrefixTable(producerUsage);
   private @Nullable NavigableMap<String, Failure> quotaRefusalsByPrefix;
   private long queuedBytes;
 
@@ -66,6 +75,18 @@ final class AppendAdmission {
     maxProducerCount =
         context.loop().settings().getValue(ReplicationSettings.PRODUCER_STATE_BYTES)
             / HeapEstimates.PRODUCER_BYTES;
+    rangeReserve = new PrefixReserve(maxRangeCount);
+    producerReserve = new PrefixReserve(maxProducerCount);
+    stateRefusalCounts =
+        context
+            .loop()
+            .environment()
+            .metrics()
+            .registerLabeledCounter(
+                "fair_share_state_refusals",
+                "Ranges and producers refused at a leader's memory limit, by topic prefix.",
+                List.of("tenant"),
+                MAX_SERIES_COUNT);
     quotaRefusalCount =
         context.registerCounter(
             "replication_quota_refusals", "Appends refused at a storage quota.");
@@ -80,7 +101,7 @@ final class AppendAdmission {
 
   /** Returns why a batch that is not a retry must be refused, or null. */
   @Nullable Failure checkBatch(
-      LeaderRange range,
+      LedRange range,
       BatchView batch,
       boolean addsProducer,
       ProducerTable producers,
@@ -105,7 +126,7 @@ final class AppendAdmission {
     if (pipeline.isOverloaded()) {
       return createOverloadFailure("too many bytes await replication");
     }
-    return addsProducer ? admitProducer(producers) : null;
+    return addsProducer ? admitProducer(producers, requireNonNull(range.getPrefixUsage())) : null;
   }
 
   /**
@@ -123,6 +144,38 @@ final class AppendAdmission {
   /** Returns whether {@code rangeCount} loaded ranges leave no memory for more. */
   boolean isAtLoadLimit(int rangeCount) {
     return isAtLimit(rangeCount, maxRangeCount);
+  }
+
+  /**
+   * Returns whether {@code prefix} may add a range to {@code rangeCount} loaded ones, although they
+   * are at the limit.
+   */
+  boolean admitsReservedRange(PrefixTable.Usage prefix, int rangeCount) {
+    boolean isAdmitted =
+        rangeReserve.countFree(rangeCount) > 0
+            && prefix.getRangeCount() <= computeRangeShare(rangeCount)
+            && prefixes.countPrefixes() > 1;
+    if (!isAdmitted) {
+      stateRefusalCounts.getSeries(List.of(prefix.getPrefix())).increment();
+    }
+    return isAdmitted;
+  }
+
+  /** Returns how many ranges must unload until the reserve is free again. */
+  long updateRangeReserve(int rangeCount) {
+    if (!isAtLoadLimit(rangeCount)) {
+      rangeReserve.clear();
+      return 0;
+    }
+    return rangeReserve.countUsed(rangeCount);
+  }
+
+  /**
+   * Returns an equal share of the loaded ranges, or the free part of the reserve if that is more.
+   */
+  long computeRangeShare(int rangeCount) {
+    return Math.max(
+        rangeCount / Math.max(1, prefixes.countPrefixes()), rangeReserve.countFree(rangeCount));
   }
 
   /**
@@ -187,9 +240,8 @@ final class AppendAdmission {
         || rangeProducerCount >= ProducerTable.SOFT_PRODUCER_LIMIT;
   }
 
-  /** Returns the totals of the tables of all segments that this loop leads. */
-  ProducerUsage getProducerUsage() {
-    return producerUsage;
+  PrefixTable getPrefixes() {
+    return prefixes;
   }
 
   private boolean isAtLimit(long count, long maxCount) {
@@ -197,8 +249,15 @@ final class AppendAdmission {
         || (count > maxCount / RESERVE_DIVISOR && membership.isMemoryExhausted());
   }
 
-  private @Nullable Failure admitProducer(ProducerTable producers) {
-    if (isAtProducerLimit(producers)) {
+  private @Nullable Failure admitProducer(ProducerTable producers, PrefixTable.Usage prefix) {
+    long loopCount = producerUsage.getProducerCount();
+    if (!isAtLimit(loopCount, maxProducerCount)) {
+      producerReserve.clear();
+    }
+    if (producers.isFull()
+        || (isAtLimit(loopCount, maxProducerCount)
+            && prefix.getProducers().getProducerCount() >= producerReserve.countFree(loopCount))) {
+      stateRefusalCounts.getSeries(List.of(prefix.getPrefix())).increment();
       throttledProducerCount.increment();
       memory.recordRefusal(MemoryKind.LED_PRODUCERS);
       String limit =

@@ -12,6 +12,11 @@ final class AppendLatencyProbe {
   private final Clock clock;
   private @Nullable PendingAppend timedAppend;
   private long startNanos;
+
+  /** The oldest abandoned append, until it commits. */
+  private @Nullable PendingAppend overdueAppend;
+
+  private long overdueStartNanos;
   private long maxLatencyNanos;
   private long maxLatencyEndNanos;
 
@@ -35,12 +40,32 @@ final class AppendLatencyProbe {
     long latencyNanos = nowNanos - startNanos;
     if (timedAppend.segment.getCommitOffset() > timedAppend.baseOffset
         || latencyNanos > WINDOW_NANOS) {
+      if (latencyNanos > WINDOW_NANOS && !isPending(overdueAppend)) {
+        overdueAppend = timedAppend;
+        overdueStartNanos = startNanos;
+      }
       timedAppend = null;
       if (latencyNanos >= maxLatencyNanos || nowNanos - maxLatencyEndNanos > WINDOW_NANOS) {
         maxLatencyNanos = latencyNanos;
         maxLatencyEndNanos = nowNanos;
       }
     }
+  }
+
+  /** As {@link #getRecentLatencyNanos}, but counts an append for as long as it is pending. */
+  long getUnboundedLatencyNanos() {
+    long recentNanos = getRecentLatencyNanos();
+    if (!isPending(overdueAppend)) {
+      overdueAppend = null;
+      return recentNanos;
+    }
+    return Math.max(recentNanos, clock.getNanoTime() - overdueStartNanos);
+  }
+
+  private static boolean isPending(@Nullable PendingAppend append) {
+    return append != null
+        && !append.segment.frozen
+        && append.segment.getCommitOffset() <= append.baseOffset;
   }
 
   /** Returns the highest recent latency, or 0 if there was no append. */

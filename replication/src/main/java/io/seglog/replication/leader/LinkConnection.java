@@ -7,6 +7,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.SegmentKey;
+import io.seglog.replication.fairness.RecentTenants;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.replication.peer.Timeouts;
@@ -26,7 +27,7 @@ final class LinkConnection {
   private static final int MAX_FRAME_BYTES = 128 << 10;
 
   /** A follower slows producers only if it has acknowledged an entry within this time. */
-  private static final int PROGRESS_TICKS = 2;
+  static final int PROGRESS_TICKS = 2;
 
   private record RoundTrip(long pingCount, Runnable callback) {}
 
@@ -74,6 +75,7 @@ final class LinkConnection {
   /** Ticks without an acknowledged entry, in which appends waited for this follower alone. */
   private long soleStallTicks;
 
+  private long announcementTick = -1;
   private boolean throttling;
   private boolean established;
   private boolean closed;
@@ -178,6 +180,7 @@ final class LinkConnection {
         payload, ReplicationFrames.ACKNOWLEDGEMENT_HEADER_BYTES, "acknowledgement");
     long durableEntryCount = payload.readLong();
     long pingCount = payload.readLong();
+    context.sharing().recordFollowerSummary(payload.readInt());
     if (durableEntryCount > sentEntryCount) {
       throw new MalformedDataException(
           "durableEntryCount=%d exceeds sentEntryCount=%d"
@@ -202,6 +205,27 @@ final class LinkConnection {
     }
     completeRoundTrips(pingCount);
     updateThrottling();
+  }
+
+  /** Tells the follower whose batches this loop leads, at most once per tick. */
+  void announceTenants() {
+    int summary = context.sharing().getLedSummary();
+    if (announcementTick != context.ticker().getTick() && summary != RecentTenants.NONE) {
+      announcementTick = context.ticker().getTick();
+      startEntry(ReplicationFrames.TENANTS, summary, 0);
+    }
+  }
+
+  /** Returns the write sequence through which no batch waits for a responsive follower. */
+  long getReplicatedSequence() {
+    if (isFollowerResponsive()) {
+      for (SentEntry entry : unacknowledgedEntries) {
+        if (entry instanceof PendingAppend append) {
+          return append.writeSequence - 1;
+        }
+      }
+    }
+    return Long.MAX_VALUE;
   }
 
   /** Sends the frames whose local writes are durable. */
@@ -318,13 +342,16 @@ final class LinkConnection {
    */
   private void updateThrottling() {
     boolean shouldThrottle =
-        unacknowledgedBytes > pipeline.getBackpressureBytes()
-            && ticksSinceProgress < PROGRESS_TICKS
-            && !context.loop().membership().isDegraded(link.getFollower().getBrokerId());
+        unacknowledgedBytes > pipeline.getBackpressureBytes() && isFollowerResponsive();
     if (throttling != shouldThrottle) {
       throttling = shouldThrottle;
       pipeline.addThrottlingLinks(shouldThrottle ? 1 : -1);
     }
+  }
+
+  private boolean isFollowerResponsive() {
+    return ticksSinceProgress < PROGRESS_TICKS
+        && !context.loop().membership().isDegraded(link.getFollower().getBrokerId());
   }
 
   /** Returns a frame with capacity for {@code sizeBytes}, so that growing it never copies. */

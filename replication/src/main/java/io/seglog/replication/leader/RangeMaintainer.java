@@ -1,5 +1,7 @@
 package io.seglog.replication.leader;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.replication.peer.Ticker;
@@ -74,6 +76,11 @@ final class RangeMaintainer {
   private long twoCopyBytes;
   private boolean areAllPeersSilent;
 
+  /** How many more ranges this period may seal, to free what small prefixes have borrowed. */
+  private long reclaimCount;
+
+  private int reclaimPeriodEndSeconds;
+
   RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
     this.context = context;
     this.sweeper = sweeper;
@@ -124,6 +131,13 @@ final class RangeMaintainer {
   }
 
   void onTick(Collection<LedRange> loadedRanges) {
+    long borrowedCount =
+        context.admission().updateRangeReserve(context.table().countAdmittedRanges());
+    reclaimCount = Math.min(reclaimCount, borrowedCount);
+    if (borrowedCount > 0 && context.getSeconds() >= reclaimPeriodEndSeconds) {
+      reclaimPeriodEndSeconds = context.getSeconds() + QUIET_VISIT_SECONDS;
+      reclaimCount = borrowedCount;
+    }
     boolean wereAllPeersSilent = areAllPeersSilent;
     areAllPeersSilent = context.getLoop().membership().areAllPeersSilent();
     if (areAllPeersSilent && !wereAllPeersSilent) {
@@ -171,6 +185,10 @@ final class RangeMaintainer {
       long remainingNanos = dueNanos - context.getNanoTime();
       if (remainingNanos <= SECOND_NANOS) {
         sweeper.planAgeRoll(range, dueNanos);
+      } else if (reclaimCount > 0 && exceedsShare(range)) {
+        // A quiet range gets no successor, and then unloads.
+        reclaimCount--;
+        sweeper.planAgeRoll(range, context.getNanoTime() + SECOND_NANOS);
       }
       delaySeconds = Math.clamp(remainingNanos / SECOND_NANOS, 1, delaySeconds);
       expireProducers(visit, segment.getProducers());
@@ -191,6 +209,12 @@ final class RangeMaintainer {
         }
       });
     }
+  }
+
+  private boolean exceedsShare(LedRange range) {
+    return range.getIdleNanos() >= TimeUnit.SECONDS.toNanos(UNLOAD_SECONDS)
+        && requireNonNull(range.getPrefixUsage()).getRangeCount()
+            > context.admission().computeRangeShare(context.table().countAdmittedRanges());
   }
 
   private boolean mustPollShard(LedRange range) {

@@ -4,6 +4,8 @@ import io.seglog.membership.MemberViews;
 import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
+import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.SharingDetector;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.DecayingCounter;
 import java.time.Duration;
@@ -17,6 +19,7 @@ public record PeerContext(
     PeerHealth health,
     PeerRequests requests,
     BackgroundBudget budget,
+    SharingDetector sharing,
     DecayingCounter recentSeals) {
   private static final int CLUSTER_SHARD_WINDOW_SIZE = 16_384;
   private static final int WORKERS_PER_FAILED_BROKER = 4;
@@ -30,7 +33,7 @@ public record PeerContext(
   /** A window of as many operations as were recently answered keeps each near this latency. */
   private static final Duration SEAL_HALF_LIFE = Duration.ofMillis(300);
 
-  public static PeerContext create(DataLoopContext loop) {
+  public static PeerContext create(DataLoopContext loop, RecentTenants brokerTenants) {
     long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
     return new PeerContext(
         loop,
@@ -42,6 +45,7 @@ public record PeerContext(
             loop.environment().eventLoop(),
             loop.environment().clock(),
             loop.environment().eventLoop()::getLoad),
+        new SharingDetector(brokerTenants),
         new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
   }
 

@@ -19,7 +19,9 @@ import java.util.zip.CRC32C;
  *    COMMIT      i64 commitOffset
  *    START       i64 startOffset
  *    SOLE, DETACH, PING, PUBLISHED
- * REPLICATE_ACKNOWLEDGEMENT: i64 durableEntryCount | i64 pingCount | SegmentKey of each rejection
+ *    TENANTS     has the leader's summary of tenants as its slot
+ * REPLICATE_ACKNOWLEDGEMENT: i64 durableEntryCount | i64 pingCount | i32 summary of tenants |
+ *    SegmentKey of each rejection
  * </pre>
  *
  * {@code durableEntryCount} counts the entries with an asterisk. Both counts are totals for the
@@ -39,10 +41,11 @@ public final class ReplicationFrames {
   public static final int REVOKE = 11;
   public static final int MISSED = 12;
   public static final int CURRENT = 13;
+  public static final int TENANTS = 14;
 
   public static final int CHECKSUM_BYTES = Integer.BYTES;
   public static final int ENTRY_HEADER_BYTES = 1 + Integer.BYTES;
-  public static final int ACKNOWLEDGEMENT_HEADER_BYTES = 2 * Long.BYTES;
+  public static final int ACKNOWLEDGEMENT_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private ReplicationFrames() {}
 

@@ -6,6 +6,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.fairness.RecentTenants;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
@@ -18,7 +19,8 @@ final class RecoveryScheduleTest {
   private static final int RANGE_COUNT = 200;
 
   private final TestCluster cluster = new TestCluster(3);
-  private final PeerContext context = PeerContext.create(cluster.getBroker(1).getContext());
+  private final PeerContext context =
+      PeerContext.create(cluster.getBroker(1).getContext(), new RecentTenants());
 
   @Test
   void removesWaitingReplicasWhoseSoleMarkHasChanged() {

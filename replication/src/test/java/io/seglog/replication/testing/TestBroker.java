@@ -27,6 +27,7 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.Replication;
+import io.seglog.replication.fairness.RecentTenants;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
@@ -143,7 +144,7 @@ public final class TestBroker {
             cluster.getShard().connectBroker(getId(), environment.eventLoop()),
             membership,
             new RingPlacement(membership, () -> membership.listMembers().size()));
-    replication = new Replication(context, process, getDisk());
+    replication = new Replication(context, process, getDisk(), new RecentTenants());
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(rpc, rpc));
     try {
       environment.network().listen(new Address(info.getHost(), PORT), acceptor::acceptConnection);

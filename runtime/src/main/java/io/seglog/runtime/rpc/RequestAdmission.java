@@ -35,7 +35,7 @@ final class RequestAdmission {
       return null;
     }
     String message =
-        "the request needs heapBytes=%d, and reservedBytes=%d of request.memory.bytes=%d are in use, of which one principal may hold %d"
+        "the request needs heapBytes=%d, and reservedBytes=%d of request.memory.bytes=%d are in use, of which one principal or client may hold %d"
             .formatted(
                 heapBytes,
                 budget.getReservedBytes(),

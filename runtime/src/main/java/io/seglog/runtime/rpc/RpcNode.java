@@ -132,6 +132,10 @@ public final class RpcNode {
     return requestMetrics;
   }
 
+  public MemoryBudget getRequestMemory() {
+    return requestMemory;
+  }
+
   public Environment getEnvironment() {
     return environment;
   }
@@ -143,10 +147,7 @@ public final class RpcNode {
         method.type(),
         (channel, header, payload) -> {
           ChannelGuard guard = channel.getGuard();
-          MemoryBudget.Reservation reservation =
-              guard == null
-                  ? requestMemory.openReservation()
-                  : requestMemory.getAccount(guard.getPrincipalName()).openReservation();
+          MemoryBudget.Reservation reservation = openReservation(channel);
           Failure refusal =
               channel.getPeerBroker() == null
                   ? RequestAdmission.reserveHeap(
@@ -180,6 +181,19 @@ public final class RpcNode {
             throw e;
           }
         });
+  }
+
+  /** A client's requests count toward its principal, or without security toward its connection. */
+  private MemoryBudget.Reservation openReservation(RpcChannel channel) {
+    ChannelGuard guard = channel.getGuard();
+    if (guard != null) {
+      return requestMemory.getAccount(guard.getPrincipalName()).openReservation();
+    }
+    return channel.isFromClient()
+        ? channel
+            .getState(MemoryBudget.Account.class, _ -> requestMemory.createAccount())
+            .openReservation()
+        : requestMemory.openReservation();
   }
 
   /** Handles a method that succeeds as soon as {@code handler} returns. */

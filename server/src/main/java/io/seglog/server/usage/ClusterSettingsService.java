@@ -16,15 +16,18 @@ import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Units;
 import io.seglog.runtime.rpc.RpcCall;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** Lists and changes the topic defaults and the storage quotas. */
+/** Lists and changes the topic defaults, the storage quotas and the caps on topics and ranges. */
 record ClusterSettingsService(MembershipService membership, UsageCollector collector, Clock clock) {
   private static final int MAX_QUOTA_COUNT = 1000;
-  private static final long MAX_QUOTA_BYTES = 999_999_999_999_999_999L;
+  private static final long MAX_QUOTA_VALUE = 999_999_999_999_999_999L;
 
   ClusterSettingList listSettings() {
     return ClusterSettingList.newBuilder()
@@ -67,13 +70,19 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
 
   private Result<List<ClusterSetting>> prepareChanges(List<ClusterSetting> requested) {
     var changes = new ArrayList<ClusterSetting>();
-    var quotaPrefixes =
-        new HashSet<>(membership.getClusterSettings().quotaBytesByPrefix().keySet());
+    Map<ClusterSetting.Kind, Set<String>> namesByKind = new EnumMap<>(ClusterSetting.Kind.class);
+    Function<ClusterSetting, Set<String>> getNames =
+        setting -> namesByKind.computeIfAbsent(setting.getKind(), _ -> new HashSet<>());
+    listSettings()
+        .getSettingsList()
+        .forEach(setting -> getNames.apply(setting).add(setting.getName()));
     for (ClusterSetting setting : requested) {
       Result<ClusterSetting> change =
           switch (setting.getKind()) {
             case TOPIC_DEFAULT -> normalizeDefault(setting);
-            case STORAGE_QUOTA -> validateQuota(setting, quotaPrefixes);
+            case STORAGE_QUOTA -> validateQuota(setting, "storage quota", getNames.apply(setting));
+            case TOPIC_CAP -> validateQuota(setting, "topic cap", getNames.apply(setting));
+            case RANGE_CAP -> validateQuota(setting, "range cap", getNames.apply(setting));
             case FEATURE, UNRECOGNIZED ->
                 Result.ofFailure(
                     ErrorCode.UNSUPPORTED,
@@ -106,24 +115,24 @@ record ClusterSettingsService(MembershipService membership, UsageCollector colle
 
   /** Also applies the change to {@code quotaPrefixes}. */
   private static Result<ClusterSetting> validateQuota(
-      ClusterSetting setting, Set<String> quotaPrefixes) {
+      ClusterSetting setting, String label, Set<String> quotaPrefixes) {
     var quota = ClusterSetting.newBuilder().setKind(setting.getKind()).setName(setting.getName());
     if (setting.getValue().isEmpty()) {
       quotaPrefixes.remove(setting.getName());
     } else {
       quotaPrefixes.add(setting.getName());
       try {
-        quota.setValue(String.valueOf(Units.parseInteger(setting.getValue(), 0, MAX_QUOTA_BYTES)));
+        quota.setValue(String.valueOf(Units.parseInteger(setting.getValue(), 0, MAX_QUOTA_VALUE)));
       } catch (IllegalArgumentException e) {
         return Result.ofFailure(
             ErrorCode.INVALID_CONFIG,
-            "storage quota %s is invalid: %s"
-                .formatted(Failures.quoteText(setting.getValue()), e.getMessage()));
+            "%s %s is invalid: %s"
+                .formatted(label, Failures.quoteText(setting.getValue()), e.getMessage()));
       }
       if (quotaPrefixes.size() > MAX_QUOTA_COUNT) {
         return Result.ofFailure(
             ErrorCode.INVALID_CONFIG,
-            "a cluster has at most %d storage quotas".formatted(MAX_QUOTA_COUNT));
+            "a cluster has at most %d %ss".formatted(MAX_QUOTA_COUNT, label));
       }
     }
     return Result.fromRefusal(TopicPrefixes.validatePrefix(setting.getName()))

@@ -9,6 +9,8 @@ import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,12 @@ public final class SimulatedDisk implements Disk {
   private boolean full;
   private boolean hung;
   private long badSectorLatencyNanos;
+  private double nanosPerByte;
+
+  /** When the device has transferred the bytes of all operations so far. */
+  private long transferEndNanos;
+
+  private final List<Integer> taskTransferSizes = new ArrayList<>();
   private long badSectorDelayNanos;
   private boolean holesSupported = true;
   private boolean restoresOrigins;
@@ -193,6 +201,11 @@ public final class SimulatedDisk implements Disk {
     latency = new LatencyRange(minimum.toNanos(), maximum.toNanos());
   }
 
+  /** Makes the reads and writes of all workers share one queue, which has no limit by default. */
+  public void setBytesPerSecond(long bytesPerSecond) {
+    nanosPerByte = 1e9 / (double) bytesPerSecond;
+  }
+
   /** Stops or resumes all workers of the machine, between two tasks. */
   public void setHung(boolean hung) {
     this.hung = hung;
@@ -294,6 +307,30 @@ public final class SimulatedDisk implements Disk {
     long delayNanos = badSectorDelayNanos;
     badSectorDelayNanos = 0;
     return delayNanos;
+  }
+
+  void recordTransfer(int sizeBytes) {
+    if (nanosPerByte > 0 && simulator.getCurrentThread() instanceof SimulatedWorker) {
+      taskTransferSizes.add(sizeBytes);
+    }
+  }
+
+  /** Returns the sizes of the reads and writes since the previous call. */
+  List<Integer> takeTransferSizes() {
+    List<Integer> sizes = List.copyOf(taskTransferSizes);
+    taskTransferSizes.clear();
+    return sizes;
+  }
+
+  /** Queues the transfers one after another, as a blocking thread does, then runs {@code task}. */
+  void awaitTransfers(Iterator<Integer> sizes, Runnable task) {
+    if (!sizes.hasNext()) {
+      task.run();
+      return;
+    }
+    long nowNanos = simulator.getNanoTime();
+    transferEndNanos = Math.max(transferEndNanos, nowNanos) + (long) (nanosPerByte * sizes.next());
+    simulator.scheduleNanos(transferEndNanos - nowNanos, () -> awaitTransfers(sizes, task));
   }
 
   long drawLatencyNanos() {

@@ -29,6 +29,7 @@ final class SimulatedFile implements DiskFile {
     checkTransfer(destination, position);
     disk.beginRead(path);
     checkReadable(position, position + destination.remaining());
+    disk.recordTransfer(destination.remaining());
     return inode.getContents().readBytes(destination, position);
   }
 
@@ -83,6 +84,7 @@ final class SimulatedFile implements DiskFile {
       inode.writeBytes(source.slice(source.position(), fittingBytes & -BLOCK_SIZE_BYTES), position);
       throw new IOException("No space left on device");
     }
+    disk.recordTransfer(source.remaining());
     inode.writeBytes(source, position);
     if (options.contains(Disk.OpenOption.SYNC_WRITES)) {
       sync();

@@ -39,8 +39,12 @@ final class SimulatedWorker extends SimulatedThread {
     if (isRunnable() && !disk.isHung()) {
       runTask(tasks.remove());
       long delayNanos = remainingNanos + disk.takeBadSectorDelayNanos();
+      List<Integer> transferSizes = disk.takeTransferSizes();
       chargeCpu(SimulatedCpu.DISK_TASK_NANOS);
-      awaitCpu(() -> simulator.scheduleNanos(delayNanos, this::completeTask));
+      awaitCpu(() ->
+          disk.awaitTransfers(
+              transferSizes.iterator(),
+              () -> simulator.scheduleNanos(delayNanos, this::completeTask)));
     } else if (process.isAlive()) {
       simulator.scheduleNanos(BLOCKED_POLL_INTERVAL_NANOS, () -> runNextTask(remainingNanos));
     }

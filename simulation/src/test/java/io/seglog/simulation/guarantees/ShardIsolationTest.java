@@ -164,6 +164,26 @@ class ShardIsolationTest {
   }
 
   @Test
+  void capIsEnforcedWhileAnotherShardIsDown() {
+    List<Integer> pausedIds = fixture.getShard(0).getVoterIdsList().subList(0, 3);
+    List<String> topics =
+        listTopicsWithQuorum(
+            IntStream.range(0, TOPIC_COUNT).mapToObj(index -> "team." + index).toList(), pausedIds);
+    fixture.<Map<String, String>>requireSuccess(callback ->
+        fixture.admin.changeClusterSettings(
+            ClusterSetting.Kind.TOPIC_CAP, Map.of("team.", "5"), Set.of(), callback));
+    pauseBrokers(pausedIds);
+    fixture.runSeconds(10);
+
+    topics.subList(0, 5).forEach(fixture::createTopic);
+    Result<TopicInfo> result =
+        fixture.simulator.awaitResult(
+            callback -> fixture.admin.createTopic(topics.get(5), 1, Map.of(), callback));
+
+    assertThat(result.getFailure().getCode()).isEqualTo(ErrorCode.STORAGE_QUOTA_EXCEEDED);
+  }
+
+  @Test
   void describesLogDirectoryWithAnErrorAndTheTopicsOfOtherShards() {
     List<String> topics =
         IntStream.range(0, TOPIC_COUNT).mapToObj(index -> "topic-" + index).toList();

@@ -143,7 +143,7 @@ public final class BulkFiles {
       SourceExtent.sortExtents(sources);
       var writer = new ExtentWriter(chunks, sources, context.metrics());
       while (!writer.isComplete()) {
-        writer.writeNextFrame(output, supplement, transferBuffer);
+        writer.writeNextFrame(output, supplement, transferBuffer, ExtentWriter.FRAME_BYTES);
       }
       output.sync();
       builder.copyOtherExtents(

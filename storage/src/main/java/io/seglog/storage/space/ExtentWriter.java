@@ -40,17 +40,18 @@ final class ExtentWriter {
   }
 
   /** Writes a frame at the end of {@code dataFile}, which is open as {@code output}. Blocks. */
-  void writeNextFrame(DiskFile output, DataFile dataFile, AlignedBuffer transferBuffer)
+  void writeNextFrame(
+      DiskFile output, DataFile dataFile, AlignedBuffer transferBuffer, int frameBytes)
       throws IOException {
-    PendingFrame frame = collectFrame();
+    PendingFrame frame = collectFrame(frameBytes);
     frame.writeFrame(output, dataFile, dataFile.sizeBytes, transferBuffer);
     dataFile.sizeBytes += frame.getSizeBytes();
     metrics.writtenBytes.add(frame.getSizeBytes());
   }
 
-  private PendingFrame collectFrame() {
+  private PendingFrame collectFrame(int frameBytes) {
     var frame = new PendingFrame(0, chunks.resetAfter(chunks));
-    while (!unwrittenExtents.isEmpty() && chunks.getPayloadBytes() < FRAME_BYTES) {
+    while (!unwrittenExtents.isEmpty() && chunks.getPayloadBytes() < frameBytes) {
       SourceExtent entry = unwrittenExtents.element();
       source.readNextRun(entry, run);
       // Skips a damaged chunk, and the duplicates that pack files of format version 1 can hold.

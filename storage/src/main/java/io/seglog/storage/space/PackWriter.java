@@ -86,12 +86,12 @@ final class PackWriter {
    * Reads or writes the next part. Returns true once the pack file, under its partial name, and its
    * index are synced.
    */
-  boolean runStep() throws IOException {
+  boolean runStep(int frameBytes) throws IOException {
     if (loader != null && !loader.isComplete()) {
       loader.runStep();
       return false;
     }
-    return writeNextFrame();
+    return writeNextFrame(frameBytes);
   }
 
   /** Makes the complete pack file visible to recovery, which then ignores its sources. */
@@ -142,7 +142,7 @@ final class PackWriter {
     return SourceExtent.selectLiveExtents(inventory, file, index.listExtents(_ -> true));
   }
 
-  private boolean writeNextFrame() throws IOException {
+  private boolean writeNextFrame(int frameBytes) throws IOException {
     if (output == null) {
       output =
           context
@@ -157,7 +157,7 @@ final class PackWriter {
     }
     ExtentWriter writer = Objects.requireNonNull(extentWriter);
     if (!writer.isComplete()) {
-      writer.writeNextFrame(output, packFile, transferBuffer);
+      writer.writeNextFrame(output, packFile, transferBuffer, frameBytes);
     }
     if (!writer.isComplete()) {
       return false;

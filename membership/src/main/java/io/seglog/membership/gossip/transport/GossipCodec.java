@@ -117,8 +117,10 @@ public final class GossipCodec {
   }
 
   public static boolean isValidSetting(ClusterSetting setting) {
-    return (setting.getKind() != ClusterSetting.Kind.STORAGE_QUOTA
-            || setting.getValue().matches("[0-9]{0,18}"))
+    return switch (setting.getKind()) {
+          case STORAGE_QUOTA, TOPIC_CAP, RANGE_CAP -> setting.getValue().matches("[0-9]{0,18}");
+          case TOPIC_DEFAULT, FEATURE, UNRECOGNIZED -> true;
+        }
         && hasValidSize(setting);
   }
 
