@@ -61,7 +61,7 @@ public final class Simulation {
           profile
               .withSetting(MetadataSettings.SPLIT_RANGES, 2)
               .withSetting(HostingSettings.SPLIT_INTERVAL, "5s")
-              .withSetting(HostingSettings.AUTOMATIC_SPLITS, true);
+              ;
     }
     cluster = new SimulatedCluster(simulator, profile);
     boolean hasLargeValues = seed % LARGE_VALUE_SEED_PERIOD == 0;
