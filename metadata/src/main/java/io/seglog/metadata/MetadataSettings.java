@@ -43,7 +43,7 @@ public final class MetadataSettings {
   public static final Setting<Long> SPLIT_BYTES =
       Setting.ofBytes(
           "metadata.split.bytes",
-          "48MiB",
+          "32MiB",
           "1KiB",
           "Memory for topics, segments, producer state and groups beyond which a shard splits.");
   public static final Setting<Long> SHARD_MAX_OFFSET_BYTES =

@@ -215,11 +215,11 @@ public final class ClusterCommand {
       @Mixin ClientOptions options) {
     options.callAdmin(admin -> admin.initializeCluster(shardCount, brokerCount));
     // The count is 0 until the broker has learned all shards that this request has created.
-    int actualShardCount = options.callAdmin(Admin::describeCluster).getShardsCount();
+    long actualShardCount = options.callAdmin(Admin::describeCluster).getShardsList().stream().filter(shard -> !shard.hasParentShardId()).count();
     if (shardCount != 0 && actualShardCount != 0 && actualShardCount != shardCount) {
       throw new CommandException(
           CommandException.FAILURE_STATUS,
-          "--shards=%d has no effect: the cluster was initialized with %d shards, which cannot be changed"
+          "--shards=%d has no effect: the cluster was initialized with %d shards, and only splits add more"
               .formatted(shardCount, actualShardCount));
     }
     terminal.printResult(options.json, Map.of("initialized", true), "The cluster is initialized.");
