@@ -47,6 +47,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Connections to shard leaders, and the stampede](shard-relays.md)
 - [Shard recovery](shard-recovery.md)
 - [Shard backups, and the number of a rebuilt transaction](shard-backup.md)
+- [Shard splits](shard-splits.md)
 - [Replicated registers](registers.md)
 - [Storing users, rules and quotas](stored-access-policy.md)
 - [Transaction coordinator](transaction-coordinator.md)

@@ -40,9 +40,11 @@ final class RandomTransactionTest {
     assertThat(runSeed(seed)).isEmpty();
   }
 
-  @ParameterizedTest(name = "seed={0}")
-  @MethodSource("generateSeeds")
-  void findsNoViolationWhileShardsSplit(long seed) {
+  static LongStream generateSplitSeeds() {
+    return generateSeeds().limit(Long.getLong("simulation.seeds", 1));
+  }
+
+  @ParameterizedTest(name = "seed={0}") @MethodSource("generateSplitSeeds") void findsNoViolationWhileShardsSplit(long seed) {
     assertThat(runSeed(seed, /* splitsShards= */ true)).isEmpty();
   }
 

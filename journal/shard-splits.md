@@ -1,0 +1,42 @@
+# Shard splits
+
+## Problem
+
+A cluster kept its 16 shards for good. At 4,000 brokers each would hold about 2.5 GB, and take 12 s to decode. A study had also found that a naive split loses data: ownership was checked only at
+admission, so a read that was admitted before the split would report a moved topic as unknown, and a broker deletes the replicas of an unknown topic.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The entry | A configuration entry, since the interval is already in `group_context`. Raft allows one uncommitted change, so the voters at that index are the child's, and gossip spreads the result. | A command: the interval would have two sources, and a snapshot's header would not show a pending split. |
+| A voter that gets a later snapshot | The parent's snapshots carry the child's first snapshot for a while. | Starting the child empty: with two such voters of three it never has a quorum, and its only copy is on one disk. Suspending the parent's snapshots: the lagging voter may be needed for the parent's quorum. |
+| When the parent lets go | Once every voter of the child has the state. | Once the child has committed an entry, which was my first design. One old disk beside one lagging voter then leaves the child without a quorum. The model has it as `RELEASE_AFTER_MAJORITY`. |
+| Child ids | Parent + initial count × 2^epoch, as in linear hashing. | A counter needs a coordinator. |
+| The shard map | Built from the initial shards down. A recovery that undoes a split hides the child without a further rule. | Latest value per id: intervals overlap or leave gaps while gossip is under way. |
+| Listings | A request names its epoch, and the router merges the parts. A client of 0.3 gets the initial intervals. | Failing the page: each of five listers would need its own restart, and 0.3 has none. |
+| The parent's leader | Continues. | A new `ShardLeader` in the same term drops unsent notices, and range leaders read again only after a new term. |
+| Memory shares | By the length of the interval. | By the count of hosted shards: splitting one shard would shrink the others, and make a full one refuse topics. |
+
+None of the rejected designs was built. The model has 8 mutations and runs in under a second.
+
+## What the tests found
+
+Of the first 200 simulator seeds, one hung. After a lost disk and a power loss, the automatic disk replacement replays each voter's log to see whether a segment needs that disk. The replay skips configuration
+entries, so the parent still had its moved topics as they were at the split, with a segment whose copies had long been replaced. The request now names each shard's interval.
+
+## Where the time goes
+
+CPU time in ms of one voter, three warm repetitions on a shared host. Capturing, removing and decoding run on the control loop.
+
+| Parent | Child's snapshot | Capture | Remove from parent | Encode | Decode |
+|---|---|---|---|---|---|
+| 1,260 topics of 13 ranges, 3.5 MB | 0.7 MB | 2 to 12 | 2 to 10 | 14 to 17 | 12 to 14 |
+| 16,384 topics of one range, 14 MB | 1.5 MB | 8 to 14 | 18 to 27 | 30 to 50 | 34 to 43 |
+| 9,750 ranges of 100 segments, 50 MB | 11.9 MB | 2 to 3 | 19 to 23 | 59 to 64 | 92 to 104 |
+
+The write of the snapshot, an election and a commit follow. The bound on bytes was 48 MiB at first; the last row left too little of the 250 ms that a planned change may stall an append, so it is 32 MiB.
+Handing the topics over in memory would save the decoding and half of the time. It needs chains that can change their storage table, and is not built.
+
+On a host with 60 to 90 runnable threads for 32 cores, the 16 splits of a 100-broker expansion took 170 to 365 ms until the child had a leader, which misses the target. The longest append in those seconds took
+479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. It has not been repeated on an idle machine.
