@@ -23,9 +23,9 @@ public final class MetadataSettings {
           "8GiB",
           "1KiB",
           "Memory for topics, ranges, segments and producer state, divided among the shards that a"
-              + " broker hosts by their share of the topic names. A shard refuses new topics beyond its share, and committed offsets"
-              + " beyond half of it. Its existing ranges may exceed the share while its voters are"
-              + " below `state.bytes`.");
+              + " broker hosts by their share of the topic names. A shard refuses new topics beyond"
+              + " its share, and committed offsets beyond half of it. Its existing ranges may"
+              + " exceed the share while its voters are below `state.bytes`.");
   public static final Setting<Integer> SHARD_MAX_RANGES =
       Setting.ofInteger(
           "metadata.shard.max.ranges",

@@ -60,8 +60,7 @@ public final class Simulation {
       profile =
           profile
               .withSetting(MetadataSettings.SPLIT_RANGES, 2)
-              .withSetting(HostingSettings.SPLIT_INTERVAL, "5s")
-              ;
+              .withSetting(HostingSettings.SPLIT_INTERVAL, "5s");
     }
     cluster = new SimulatedCluster(simulator, profile);
     boolean hasLargeValues = seed % LARGE_VALUE_SEED_PERIOD == 0;

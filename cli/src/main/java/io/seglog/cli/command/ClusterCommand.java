@@ -215,7 +215,10 @@ public final class ClusterCommand {
       @Mixin ClientOptions options) {
     options.callAdmin(admin -> admin.initializeCluster(shardCount, brokerCount));
     // The count is 0 until the broker has learned all shards that this request has created.
-    long actualShardCount = options.callAdmin(Admin::describeCluster).getShardsList().stream().filter(shard -> !shard.hasParentShardId()).count();
+    long actualShardCount =
+        options.callAdmin(Admin::describeCluster).getShardsList().stream()
+            .filter(shard -> !shard.hasParentShardId())
+            .count();
     if (shardCount != 0 && actualShardCount != 0 && actualShardCount != shardCount) {
       throw new CommandException(
           CommandException.FAILURE_STATUS,

@@ -39,7 +39,8 @@ public final class HostingSettings {
 
   public static final Setting<Boolean> AUTOMATIC_SPLITS =
       Setting.ofBoolean(
-          "shard.split.automatic", true,
+          "shard.split.automatic",
+          true,
           "Whether a shard splits when it outgrows `metadata.split.ranges` or"
               + " `metadata.split.bytes`, or when the cluster outgrows its shard count.");
   public static final Setting<Long> SPLIT_INTERVAL =

@@ -44,7 +44,9 @@ final class RandomTransactionTest {
     return generateSeeds().limit(Long.getLong("simulation.seeds", 1));
   }
 
-  @ParameterizedTest(name = "seed={0}") @MethodSource("generateSplitSeeds") void findsNoViolationWhileShardsSplit(long seed) {
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSplitSeeds")
+  void findsNoViolationWhileShardsSplit(long seed) {
     assertThat(runSeed(seed, /* splitsShards= */ true)).isEmpty();
   }
 

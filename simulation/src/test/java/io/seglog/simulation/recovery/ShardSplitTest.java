@@ -161,7 +161,6 @@ class ShardSplitTest {
             5,
             3,
             Settings.DEFAULTS
-                
                 .withValue(MetadataSettings.SPLIT_RANGES, 100)
                 .withValue(HostingSettings.SPLIT_INTERVAL, "1s"));
     fixture.createTopic("large", 1000, Map.of());
