@@ -15,6 +15,9 @@ import io.seglog.protocol.message.raft.DescribeShardReplicasResponse;
 
 /** The methods that clients call. */
 public final class ClientMethods {
+  /** The longest time for which a broker holds an operation with {@code waits_for_backlog}. */
+  public static final long MAX_BACKLOG_WAIT_NANOS = 30_000_000_000L;
+
   /** Answered at once by every loop. */
   public static final RpcMethod<Empty, PingResponse> PING =
       new RpcMethod<>(MessageType.PING, Empty.parser(), PingResponse.parser());

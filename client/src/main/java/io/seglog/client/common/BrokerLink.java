@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public class BrokerLink {
   protected static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int PING_AFTER_TICKS = 2;
+  private static final int UNDELAYED_PING_COUNT = 4;
+  private static final int MAX_PING_DELAY_TICKS = 20;
   private static final int MIN_SILENCE_LIMIT_TICKS = 6;
   private static final int MAX_SILENCE_LIMIT_TICKS = 200;
   private static final int MIN_PROBE_LIMIT_TICKS = 15;
@@ -74,6 +76,10 @@ public class BrokerLink {
   private long checkedFrameCount;
   private int checkedUndeliveredBytes;
   private int silentTicks;
+
+  /** The pings for silence since the last request. */
+  private int pingCount;
+
   private int silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
   private long lastLongSilenceNanos;
 
@@ -160,9 +166,12 @@ public class BrokerLink {
     return false;
   }
 
-  /** Returns the ticks after a frame that do not count as silence. */
+  /**
+   * Returns the ticks after a frame that do not count as silence. Requests that have outlasted
+   * several pings wait for a busy cluster, which further pings would slow down.
+   */
   protected int getExtraPingDelayTicks() {
-    return 0;
+    return Math.clamp(4L * (pingCount - UNDELAYED_PING_COUNT), 0, MAX_PING_DELAY_TICKS);
   }
 
   protected void onMessage(ByteBuf payload) {
@@ -252,6 +261,10 @@ public class BrokerLink {
   }
 
   private RpcChannel getChannel() {
+    if (pingCount > UNDELAYED_PING_COUNT) {
+      silentTicks = Math.max(0, silentTicks);
+    }
+    pingCount = 0;
     if (!monitoring) {
       monitoring = true;
       silentTicks = 0;
@@ -304,6 +317,7 @@ public class BrokerLink {
 
   private void countSilentTick(RpcChannel openChannel) {
     if (++silentTicks == PING_AFTER_TICKS) {
+      pingCount++;
       sendPing(openChannel, SILENCE_PING_TIMEOUT_NANOS, _ -> {});
     }
     if (silentTicks < MIN_SILENCE_LIMIT_TICKS) {

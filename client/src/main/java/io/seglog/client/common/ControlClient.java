@@ -81,7 +81,10 @@ public final class ControlClient {
     preferredIndex = environment.random().nextInt(brokers.getAddresses().size());
   }
 
-  /** Executes a metadata operation, and learns the brokers that its result names. */
+  /**
+   * Executes a metadata operation, and learns the brokers that its result names. With {@code
+   * waits_for_backlog}, the timeout limits only the start of an attempt.
+   */
   public void executeOperation(
       Operation.Builder operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
     call(
@@ -278,7 +281,9 @@ public final class ControlClient {
       link.call(
           method,
           request,
-          Math.clamp(getRemainingNanos(), 1, MAX_ATTEMPT_TIMEOUT_NANOS),
+          request instanceof Operation operation && operation.getWaitsForBacklog()
+              ? ClientMethods.MAX_BACKLOG_WAIT_NANOS + MAX_ATTEMPT_TIMEOUT_NANOS
+              : Math.clamp(getRemainingNanos(), 1, MAX_ATTEMPT_TIMEOUT_NANOS),
           (result, _) ->
               handleResult(
                   index,

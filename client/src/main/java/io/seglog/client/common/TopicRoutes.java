@@ -27,6 +27,7 @@ public final class TopicRoutes {
   private final ClientContext context;
   private final String topicName;
   private final long lookupTimeoutNanos;
+  private final boolean waitsForBacklog;
   private final List<RangeRoute> routes = new ArrayList<>();
   private List<Consumer<Result<TopicInfo>>> nextLookupCallbacks = new ArrayList<>();
   private final Set<Integer> unreachableLeaderIds = new TreeSet<>();
@@ -35,12 +36,21 @@ public final class TopicRoutes {
   private boolean lookupRunning;
   private long nextLookupNanos;
 
-  /** Creates the routes for an owner that repeats failed lookups for as long as it needs to. */
+  /**
+   * Creates the routes for an owner that repeats failed lookups for as long as it needs to. A
+   * lookup therefore keeps its position in the queue of a busy shard.
+   */
   public TopicRoutes(ClientContext context, String topicName) {
-    this(context, topicName, DEFAULT_LOOKUP_TIMEOUT_NANOS);
+    this(context, topicName, DEFAULT_LOOKUP_TIMEOUT_NANOS, /* waitsForBacklog= */ true);
   }
 
   public TopicRoutes(ClientContext context, String topicName, long lookupTimeoutNanos) {
+    this(context, topicName, lookupTimeoutNanos, /* waitsForBacklog= */ false);
+  }
+
+  private TopicRoutes(
+      ClientContext context, String topicName, long lookupTimeoutNanos, boolean waitsForBacklog) {
+    this.waitsForBacklog = waitsForBacklog;
     this.context = context;
     this.topicName = topicName;
     this.lookupTimeoutNanos = lookupTimeoutNanos;
@@ -114,7 +124,7 @@ public final class TopicRoutes {
     context
         .getControlClient()
         .executeOperation(
-            Operation.newBuilder().setLookupTopic(lookup),
+            Operation.newBuilder().setLookupTopic(lookup).setWaitsForBacklog(waitsForBacklog),
             lookupTimeoutNanos,
             response -> {
               lookupRunning = false;

@@ -123,6 +123,12 @@ public final class Operations {
     return ShardIntervals.ownsHash(shard, getNameHash(operation));
   }
 
+  /** Returns whether {@code operation} outlasts its timeout while its shard answers others. */
+  public static boolean waitsForBacklog(Operation operation) {
+    return operation.getWaitsForBacklog()
+        && (operation.hasLookupTopic() || operation.hasGetRange() || operation.hasSealAndOpen());
+  }
+
   /** Estimates the heap that {@code message} and its callbacks occupy in a queue. */
   public static int estimateQueuedBytes(MessageLite message) {
     return message.getSerializedSize() + QUEUE_ENTRY_OVERHEAD_BYTES;

@@ -39,6 +39,11 @@ public final class PendingResponse {
     }
   }
 
+  /** Tells the origin of a relayed request to try another relay. */
+  public void reportSilentShard() {
+    response.setIsShardSilent(true);
+  }
+
   public boolean isFull() {
     return sizeBytes >= SOFT_LIMIT_BYTES;
   }

@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ final class LookupCoalescer {
   private static final class Waiter {
     final LookupTopic lookup;
     final int shardId;
+    final boolean waitsForBacklog;
     final long timeoutNanos;
     final Consumer<Result<OperationResult>> callback;
     Cancellable timeoutTimer = Cancellable.NONE;
@@ -70,10 +72,12 @@ final class LookupCoalescer {
     Waiter(
         LookupTopic lookup,
         int shardId,
+        boolean waitsForBacklog,
         long timeoutNanos,
         Consumer<Result<OperationResult>> callback) {
       this.lookup = lookup;
       this.shardId = shardId;
+      this.waitsForBacklog = waitsForBacklog;
       this.timeoutNanos = timeoutNanos;
       this.callback = callback;
     }
@@ -85,6 +89,7 @@ final class LookupCoalescer {
   /** Maps the hash of a topic name. */
   private final IntUnaryOperator getShardId;
 
+  private final IntPredicate isShardBacklogged;
   private final Map<Integer, Integer> waiterCountsByShard = new HashMap<>();
   private final LruCache<Key, OperationResult> cache;
   private final LongAdder coalescedCount;
@@ -98,11 +103,13 @@ final class LookupCoalescer {
       Environment environment,
       MetadataService upstream,
       IntUnaryOperator getShardId,
+      IntPredicate isShardBacklogged,
       long maxCacheBytes,
       long maxQueueBytes) {
     maxWaiterCount = Math.max(1, maxQueueBytes / WAITER_BYTES);
     this.upstream = upstream;
     this.getShardId = getShardId;
+    this.isShardBacklogged = isShardBacklogged;
     eventLoop = environment.eventLoop();
     cache =
         new LruCache<>(
@@ -117,7 +124,10 @@ final class LookupCoalescer {
   }
 
   void lookUpTopic(
-      LookupTopic lookup, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+      LookupTopic lookup,
+      boolean waitsForBacklog,
+      long timeoutNanos,
+      Consumer<Result<OperationResult>> callback) {
     var key =
         new Key(
             lookup.getName(),
@@ -138,12 +148,14 @@ final class LookupCoalescer {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
-    var waiter = new Waiter(lookup, shardId, timeoutNanos, callback);
+    var waiter = new Waiter(lookup, shardId, waitsForBacklog, timeoutNanos, callback);
     waiters.add(waiter);
     countWaiters(waiter, 1);
     waiter.timeoutTimer =
-        eventLoop.schedule(
+        new BacklogTimer(
+            eventLoop,
             timeoutNanos,
+            () -> waitsForBacklog && isShardBacklogged.test(shardId),
             () -> {
               waiters.remove(waiter);
               countWaiters(waiter, -1);
@@ -198,7 +210,10 @@ final class LookupCoalescer {
         .distinct()
         .limit(OperationValidator.MAX_UNREACHABLE_BROKER_COUNT)
         .forEach(lookup::addUnreachableBrokerIds);
-    return Operation.newBuilder().setLookupTopic(lookup).build();
+    return Operation.newBuilder()
+        .setLookupTopic(lookup)
+        .setWaitsForBacklog(waiters.stream().anyMatch(waiter -> waiter.waitsForBacklog))
+        .build();
   }
 
   private void completeWaiter(Waiter waiter, Result<OperationResult> result) {

@@ -1,10 +1,11 @@
 package io.seglog.metadata.routing;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
@@ -13,62 +14,87 @@ import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The relay of one shard. A relay is silent while its shard elects a leader, so pings decide
- * whether it has failed. After any failure, this broker calls the shard itself for a while.
+ * The relay of one shard. If it fails, or reports that the shard is silent, the whole group turns
+ * to the same second relay, so a shard that is only slow gets few further senders. This broker
+ * calls the shard itself if both relays have failed, and while it serves as a relay.
  */
 final class RelayRoute {
-  static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** A live relay answers earlier, because each of its operations has a timeout. */
+  private static final long REQUEST_TIMEOUT_NANOS = 2 * ClientMethods.MAX_BACKLOG_WAIT_NANOS;
 
-  private static final int PING_INTERVAL_TICKS = 10;
-  private static final long PING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long BYPASS_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int NO_BROKER_ID = -1;
 
   private final RpcNode rpc;
+  private final Membership membership;
   private final Clock clock;
   private final RelaySelector selector;
-  private final ProbeLimiter probeLimiter;
+  private final RelayMonitor monitor;
   private final int shardId;
   private final Runnable changeListener;
   private final LongAdder failureCount;
   private @Nullable Member relay;
-  private long bypassEndNanos;
-  private int silentTickCount;
+  private long waitStartNanos;
+  private long servingEndNanos;
+  private boolean isShardSilent;
+
+  // The last relay that found the shard silent, and until when it is avoided.
+  private int avoidedId = NO_BROKER_ID;
+  private long avoidanceEndNanos;
 
   /** {@code changeListener} runs when the requests in flight on the relay must be sent again. */
-  RelayRoute(
-      RpcNode rpc,
-      RelaySelector selector,
-      ProbeLimiter probeLimiter,
-      int shardId,
-      Runnable changeListener) {
-    this.rpc = rpc;
-    this.selector = selector;
-    this.probeLimiter = probeLimiter;
+  RelayRoute(RouterContext context, int shardId, Runnable changeListener) {
+    rpc = context.rpc();
+    membership = context.membership();
+    selector = context.relaySelector();
+    monitor = context.relayMonitor();
     this.shardId = shardId;
     this.changeListener = changeListener;
     clock = rpc.getEnvironment().clock();
-    bypassEndNanos = clock.getNanoTime();
+    servingEndNanos = clock.getNanoTime();
+    avoidanceEndNanos = servingEndNanos;
     failureCount =
         rpc.getEnvironment()
             .metrics()
             .registerCounter(
-                "router_relay_failures", "Relays that were bypassed after a refusal or a timeout.");
+                "router_relay_failures",
+                "Relays that were bypassed because they failed or found their shard silent.");
   }
 
   /** Chooses the relay, or none, for the next requests. No request may be in flight. */
   void selectRelay() {
-    relay = clock.getNanoTime() - bypassEndNanos < 0 ? null : selector.selectRelay(shardId);
-    silentTickCount = 0;
+    waitStartNanos = clock.getNanoTime();
+    relay = null;
+    if (waitStartNanos - servingEndNanos >= 0) {
+      relay = selector.selectRelay(shardId, NO_BROKER_ID);
+      if (relay != null && (monitor.hasFailed(relay.getBrokerId()) || isAvoided(relay))) {
+        relay = selector.selectRelay(shardId, relay.getBrokerId());
+      }
+      if (relay != null && monitor.hasFailed(relay.getBrokerId())) {
+        relay = null;
+      }
+    }
+  }
+
+  /** Makes this broker call the shard itself, so that relays form no chain. */
+  void serveAsRelay() {
+    servingEndNanos = clock.getNanoTime() + RelayMonitor.MEMORY_NANOS;
+    if (relay != null) {
+      abandonRelay();
+    }
   }
 
   boolean hasRelay() {
     return relay != null;
+  }
+
+  /** Returns whether a request without a response is probably waiting in the relay's backlog. */
+  boolean isWaitingForBacklog() {
+    return relay != null && !isShardSilent;
   }
 
   /** Sends a request to the relay, which must be present. */
@@ -80,44 +106,48 @@ final class RelayRoute {
         ShardRequest.newBuilder().setShardId(shardId).addAllOperations(operations).build(),
         REQUEST_TIMEOUT_NANOS,
         response -> {
-          recordResponse(target, response);
           callback.accept(response);
+          recordResponse(target, response);
         });
   }
 
   /** Called at each tick while a request waits for the relay. */
   void runTick() {
     Member target = Objects.requireNonNull(relay);
-    if (!isRelay(selector.selectRelay(shardId))) {
+    Member member = membership.findMember(target.getBrokerId());
+    monitor.checkRelay(target, waitStartNanos);
+    if (member == null || member.liveness() != Liveness.ALIVE) {
       abandonRelay();
-    } else if (++silentTickCount % PING_INTERVAL_TICKS == 0
-        && probeLimiter.tryStartProbe(target.getBrokerId())) {
-      rpc.call(
-          Endpoint.ofControlLoop(target.info()),
-          ClientMethods.PING,
-          Empty.getDefaultInstance(),
-          PING_TIMEOUT_NANOS,
-          response -> {
-            probeLimiter.endProbe(target.getBrokerId());
-            recordResponse(target, response);
-          });
+    } else if (monitor.hasFailed(target.getBrokerId())) {
+      bypassRelay();
     }
   }
 
-  private void recordResponse(Member target, Result<?> response) {
-    if (!isRelay(target)) {
+  private void recordResponse(Member target, Result<ShardResponse> response) {
+    monitor.recordResult(target.getBrokerId(), response.isSuccess());
+    if (relay == null || relay.getBrokerId() != target.getBrokerId()) {
       return;
     }
-    silentTickCount = 0;
+    waitStartNanos = clock.getNanoTime();
     if (response.isFailure()) {
-      failureCount.increment();
-      bypassEndNanos = clock.getNanoTime() + BYPASS_NANOS;
-      abandonRelay();
+      bypassRelay();
+      return;
+    }
+    isShardSilent = response.getValue().getIsShardSilent();
+    if (isShardSilent && waitStartNanos - avoidanceEndNanos >= 0) {
+      avoidedId = target.getBrokerId();
+      avoidanceEndNanos = waitStartNanos + RelayMonitor.MEMORY_NANOS;
+      bypassRelay();
     }
   }
 
-  private boolean isRelay(@Nullable Member member) {
-    return relay != null && member != null && relay.getBrokerId() == member.getBrokerId();
+  private boolean isAvoided(Member member) {
+    return member.getBrokerId() == avoidedId && clock.getNanoTime() - avoidanceEndNanos < 0;
+  }
+
+  private void bypassRelay() {
+    failureCount.increment();
+    abandonRelay();
   }
 
   private void abandonRelay() {

@@ -68,14 +68,18 @@ final class RelaySelector {
         .toList();
   }
 
-  /** Returns the relay by rendezvous hashing, or null if this broker calls the shard itself. */
-  @Nullable Member selectRelay(int shardId) {
+  /**
+   * Returns the relay by rendezvous hashing among all but {@code excludedId}, or null if this
+   * broker calls the shard itself.
+   */
+  @Nullable Member selectRelay(int shardId, int excludedId) {
     regroupIfDue();
     Member relay = null;
     long highestScore = Long.MIN_VALUE;
     for (int brokerId : groupIds) {
       long score = Hashes.computeRendezvousScore(Hashes.mixBits(shardId + 1L), brokerId);
-      Member member = score >= highestScore ? membership.findMember(brokerId) : null;
+      Member member =
+          score >= highestScore && brokerId != excludedId ? membership.findMember(brokerId) : null;
       if (member != null && member.acceptsLoad()) {
         relay = member;
         highestScore = score;

@@ -1,10 +1,9 @@
 package io.seglog.metadata.routing;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.seglog.membership.Membership;
-import io.seglog.membership.ShardMap;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
+import io.seglog.metadata.routing.OperationQueue.Request;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
@@ -14,73 +13,21 @@ import io.seglog.protocol.message.OperationOutcome;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardResponse;
-import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.Backoff;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.loop.SharedCallbacks;
-import io.seglog.runtime.rpc.RpcNode;
-import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Batches and retries this broker's operations on one shard. It has no timer while it is idle. */
 final class ShardClient {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-  private static final int MAX_REQUESTS_IN_FLIGHT = 4;
-
-  /**
-   * After a large failure, each of thousands of brokers has a few range operations for each shard.
-   * Sending them one by one would exhaust the shard's leader with the cost per request.
-   */
-  private static final int MIN_PIPELINED_RANGE_OPERATION_COUNT = 8;
-
-  private static final int MAX_REQUEST_BYTES = 256 << 10;
   private static final Backoff RETRY_BACKOFF = Backoff.ofMillis(5, 200);
   private static final Failure TARGET_CHANGED =
       Failures.create(ErrorCode.OUTCOME_UNKNOWN, "the shard's leader or relay changed");
-
-  /** The target id of a request that goes through the relay. */
-  private static final int RELAY_ID = Integer.MIN_VALUE;
-
-  /** The operations of one priority class. */
-  private static final class ClassQueue {
-    final SequencedSet<PendingOperation> unsent = new LinkedHashSet<>();
-    final List<Request> requests = new ArrayList<>();
-
-    /** Also counts the operations that are in flight or wait for a retry. */
-    long sizeBytes;
-
-    /** Fewer operations than this wait until no request is in flight. */
-    final int minPipelinedCount;
-
-    ClassQueue(OperationClass operationClass) {
-      minPipelinedCount =
-          operationClass == OperationClass.SEAL || operationClass == OperationClass.RANGE_READ
-              ? MIN_PIPELINED_RANGE_OPERATION_COUNT
-              : 1;
-    }
-
-    boolean canSendRequest() {
-      return requests.size() < MAX_REQUESTS_IN_FLIGHT
-          && unsent.size() >= (requests.isEmpty() ? 1 : minPipelinedCount);
-    }
-  }
-
-  private static final class Request {
-    final int targetId;
-    final List<PendingOperation> operations = new ArrayList<>();
-
-    Request(int targetId) {
-      this.targetId = targetId;
-    }
-  }
 
   /** Routes an operation, as {@link #submitOperation} does for one shard. */
   interface Router {
@@ -92,35 +39,26 @@ final class ShardClient {
   }
 
   private final Environment environment;
-  private final ShardMap shardMap;
+  private final RouterContext context;
   private final Router router;
   private final int shardId;
-  private final long maxQueueBytes;
-  private final Map<OperationClass, ClassQueue> queuesByClass = new EnumMap<>(OperationClass.class);
+  private final Map<OperationClass, OperationQueue> queuesByClass =
+      new EnumMap<>(OperationClass.class);
   private final CoalescedTask sendTask;
   private final LeaderLocator locator;
   private final RelayRoute relayRoute;
   private final LongAdder overloadCount;
   private final LongAdder resendCount;
-  private Cancellable tickTimer = Cancellable.NONE;
+  private final Runnable tickTask = this::runTick;
   private int pendingCount;
   private int requestCount;
   private int intervalEpoch;
 
-  ShardClient(
-      RpcNode rpc,
-      Membership membership,
-      ProbeLimiter probeLimiter,
-      RelaySelector relaySelector,
-      ShardMap shardMap,
-      Router router,
-      ShardInfo shard,
-      long maxQueueBytes) {
-    this.shardMap = shardMap;
+  ShardClient(RouterContext context, Router router, ShardInfo shard) {
+    this.context = context;
     this.router = router;
     intervalEpoch = shard.getIntervalEpoch();
-    this.maxQueueBytes = maxQueueBytes;
-    environment = rpc.getEnvironment();
+    environment = context.rpc().getEnvironment();
     shardId = shard.getShardId();
     overloadCount =
         environment
@@ -135,15 +73,34 @@ final class ShardClient {
                 "router_resent_requests",
                 "Shard requests that failed or whose leader was replaced.");
     sendTask = new CoalescedTask(environment.eventLoop(), this::sendRequests);
-    locator = new LeaderLocator(rpc, membership, probeLimiter, shard, sendTask::requestRun);
-    relayRoute = new RelayRoute(rpc, relaySelector, probeLimiter, shardId, sendTask::requestRun);
+    locator =
+        new LeaderLocator(
+            context.rpc(),
+            context.membership(),
+            context.probeLimiter(),
+            shard,
+            sendTask::requestRun);
+    relayRoute = new RelayRoute(context, shardId, sendTask::requestRun);
+  }
+
+  /** Called for each request that this broker relays. */
+  void serveAsRelay() {
+    relayRoute.serveAsRelay();
+  }
+
+  /** Returns whether operations of a class wait only because the shard has others to do first. */
+  boolean isBacklogged(OperationClass operationClass) {
+    OperationQueue queue = queuesByClass.get(operationClass);
+    return queue != null
+        && (queue.hasRecentAnswer(getNanoTime())
+            || (relayRoute.isWaitingForBacklog() && !queue.requests.isEmpty()));
   }
 
   void onShardChange(ShardInfo shard) {
     locator.onShardChange(shard);
     if (intervalEpoch != shard.getIntervalEpoch()) {
       intervalEpoch = shard.getIntervalEpoch();
-      for (ClassQueue queue : List.copyOf(queuesByClass.values())) {
+      for (OperationQueue queue : List.copyOf(queuesByClass.values())) {
         List.copyOf(queue.unsent).forEach(pending -> rerouteIfMoved(queue, pending));
       }
     }
@@ -156,46 +113,48 @@ final class ShardClient {
       long timeoutNanos,
       Consumer<Result<OperationResult>> callback) {
     OperationClass operationClass = OperationClass.classifyOperation(operation);
-    ClassQueue queue = queuesByClass.computeIfAbsent(operationClass, ClassQueue::new);
-    if (queue.sizeBytes >= maxQueueBytes) {
+    OperationQueue queue =
+        queuesByClass.computeIfAbsent(
+            operationClass, _ -> new OperationQueue(operationClass, getNanoTime()));
+    if (queue.sizeBytes >= context.maxQueueBytes()) {
       overloadCount.increment();
       Failure failure = Operations.createQueueFullFailure(shardId, operationClass);
       environment.eventLoop().execute(() -> callback.accept(Result.ofFailure(failure)));
       return;
     }
     var pending =
-        new PendingOperation(
-            operation, isRelayed, environment.clock().getNanoTime() + timeoutNanos, callback);
+        new PendingOperation(operation, isRelayed, getNanoTime() + timeoutNanos, callback);
+    boolean waitsForBacklog = Operations.waitsForBacklog(operation);
     pending.timeoutTimer =
-        environment
-            .eventLoop()
-            .schedule(
-                timeoutNanos,
-                () ->
-                    completeOperation(
-                        queue, pending, Result.ofFailure(pending.createTimeoutFailure(shardId))));
+        new BacklogTimer(
+            environment.eventLoop(),
+            timeoutNanos,
+            () -> waitsForBacklog && pending.retryCount == 0 && isBacklogged(operationClass),
+            () ->
+                completeOperation(
+                    queue, pending, Result.ofFailure(pending.createTimeoutFailure(shardId))));
     queue.sizeBytes += pending.sizeBytes;
     if (pendingCount++ == 0) {
       locator.startMonitoring();
-      tickTimer = environment.eventLoop().scheduleRepeating(TICK_NANOS, this::runTick);
+      context.ticker().addTask(tickTask);
     }
     enqueueOperation(queue, pending);
   }
 
-  private void enqueueOperation(ClassQueue queue, PendingOperation pending) {
+  private void enqueueOperation(OperationQueue queue, PendingOperation pending) {
     queue.unsent.add(pending);
     sendTask.requestRun();
   }
 
-  private void retryOperation(ClassQueue queue, PendingOperation pending) {
+  private void retryOperation(OperationQueue queue, PendingOperation pending) {
     if (!rerouteIfMoved(queue, pending)) {
       enqueueOperation(queue, pending);
     }
   }
 
   /** Returns whether a split has moved {@code pending}, which then continues in another queue. */
-  private boolean rerouteIfMoved(ClassQueue queue, PendingOperation pending) {
-    ShardInfo owner = ShardRouter.findShard(shardMap, pending.operation);
+  private boolean rerouteIfMoved(OperationQueue queue, PendingOperation pending) {
+    ShardInfo owner = ShardRouter.findShard(context.shardMap(), pending.operation);
     if (owner == null
         || (owner.getShardId() == shardId
             && !SplitListings.predatesSplit(pending.operation, owner))) {
@@ -205,7 +164,11 @@ final class ShardClient {
     router.routeOperation(
         pending.operation,
         pending.isRelayed,
-        Math.max(0, pending.deadlineNanos - environment.clock().getNanoTime()),
+        // The child has not answered yet, which must not end an operation that waited for a
+        // backlog.
+        Math.max(
+            Operations.waitsForBacklog(pending.operation) ? ShardRouter.RELAYED_TIMEOUT_NANOS : 0,
+            pending.deadlineNanos - getNanoTime()),
         result ->
             pending.callback.accept(
                 result.isSuccess()
@@ -227,12 +190,13 @@ final class ShardClient {
   }
 
   private int getTargetId() {
-    return relayRoute.hasRelay() ? RELAY_ID : locator.getLeaderId();
+    return relayRoute.hasRelay() ? OperationQueue.RELAY_ID : locator.getLeaderId();
   }
 
-  private void abandonMisdirectedRequests(ClassQueue queue) {
+  private void abandonMisdirectedRequests(OperationQueue queue) {
     for (Request request : List.copyOf(queue.requests)) {
-      if (request.targetId != getTargetId() && (hasTarget() || request.targetId == RELAY_ID)) {
+      if (request.targetId != getTargetId()
+          && (hasTarget() || request.targetId == OperationQueue.RELAY_ID)) {
         handleResponse(queue, request, Result.ofFailure(TARGET_CHANGED));
       }
     }
@@ -245,25 +209,21 @@ final class ShardClient {
     if (requestCount == 0 && pendingCount > 0) {
       relayRoute.selectRelay();
     }
-    for (ClassQueue queue : queuesByClass.values()) {
-      while (hasTarget() && queue.canSendRequest()) {
-        sendRequest(queue);
+    for (OperationQueue queue : queuesByClass.values()) {
+      while (hasTarget() && !queue.unsent.isEmpty()) {
+        Request request =
+            queue.startRequest(getTargetId(), context.membership().getMemberCount(), getNanoTime());
+        if (request == null) {
+          break;
+        }
+        sendRequest(queue, request);
       }
     }
   }
 
-  private void sendRequest(ClassQueue queue) {
-    var request = new Request(getTargetId());
-    var operations = new ArrayList<Operation>();
-    int requestBytes = 0;
-    while (!queue.unsent.isEmpty() && requestBytes < MAX_REQUEST_BYTES) {
-      PendingOperation pending = queue.unsent.removeFirst();
-      pending.isInFlight = true;
-      request.operations.add(pending);
-      operations.add(pending.operation);
-      requestBytes += pending.sizeBytes;
-    }
-    queue.requests.add(request);
+  private void sendRequest(OperationQueue queue, Request request) {
+    List<Operation> operations =
+        request.operations.stream().map(pending -> pending.operation).toList();
     requestCount++;
     Consumer<Result<ShardResponse>> callback = response -> handleResponse(queue, request, response);
     if (relayRoute.hasRelay()) {
@@ -273,8 +233,10 @@ final class ShardClient {
     }
   }
 
-  private void handleResponse(ClassQueue queue, Request request, Result<ShardResponse> response) {
-    if (!queue.requests.remove(request)) {
+  private void handleResponse(
+      OperationQueue queue, Request request, Result<ShardResponse> response) {
+    boolean isAnswered = response.isSuccess() && !response.getValue().getIsShardSilent();
+    if (!queue.endRequest(request, isAnswered, getNanoTime())) {
       return;
     }
     requestCount--;
@@ -284,7 +246,7 @@ final class ShardClient {
       return;
     }
     if (response.getValue().hasShard()) {
-      shardMap.mergeShard(response.getValue().getShard());
+      context.shardMap().mergeShard(response.getValue().getShard());
     }
     for (int index = 0; index < request.operations.size(); index++) {
       PendingOperation pending = request.operations.get(index);
@@ -297,7 +259,7 @@ final class ShardClient {
   /**
    * Needs no backoff: the failure made the leader unknown, so the locator paces the next attempt.
    */
-  private void requeueRequest(ClassQueue queue, Request request, Failure failure) {
+  private void requeueRequest(OperationQueue queue, Request request, Failure failure) {
     resendCount.increment();
     for (PendingOperation pending : request.operations.reversed()) {
       if (!pending.isDone) {
@@ -310,7 +272,7 @@ final class ShardClient {
   }
 
   private void handleOutcome(
-      ClassQueue queue, PendingOperation pending, Result<OperationResult> outcome) {
+      OperationQueue queue, PendingOperation pending, Result<OperationResult> outcome) {
     if (outcome.isSuccess()) {
       completeOperation(queue, pending, outcome);
       return;
@@ -323,6 +285,7 @@ final class ShardClient {
     // RANGE_UNAVAILABLE refuses this particular successor, so only the caller can change the
     // result.
     if (!pending.isRelayed
+        && getNanoTime() - pending.deadlineNanos < 0
         && Failures.isRetryable(failure)
         && failure.getCode() != ErrorCode.RANGE_UNAVAILABLE) {
       long delayNanos =
@@ -335,20 +298,24 @@ final class ShardClient {
   }
 
   private void completeOperation(
-      ClassQueue queue, PendingOperation pending, Result<OperationResult> result) {
+      OperationQueue queue, PendingOperation pending, Result<OperationResult> result) {
     removeOperation(queue, pending);
     SharedCallbacks.completeCaller(pending.callback, result);
   }
 
-  private void removeOperation(ClassQueue queue, PendingOperation pending) {
+  private void removeOperation(OperationQueue queue, PendingOperation pending) {
     pending.isDone = true;
     pending.timeoutTimer.cancel();
     pending.retryTimer.cancel();
     queue.unsent.remove(pending);
     queue.sizeBytes -= pending.sizeBytes;
     if (--pendingCount == 0) {
-      tickTimer.cancel();
+      context.ticker().removeTask(tickTask);
     }
+  }
+
+  private long getNanoTime() {
+    return environment.clock().getNanoTime();
   }
 
   private static Result<OperationResult> decodeOutcome(ShardResponse response, int index) {

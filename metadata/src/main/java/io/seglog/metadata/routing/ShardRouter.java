@@ -4,6 +4,7 @@ import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.operation.PendingResponse;
@@ -25,6 +26,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,37 +36,45 @@ import org.jspecify.annotations.Nullable;
  * does not delay the others.
  */
 public final class ShardRouter implements MetadataService {
+  /** After this time without an answer, a relay reports that the shard is silent. */
+  static final long RELAYED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final RpcNode rpc;
   private final EventLoop eventLoop;
   private final Membership membership;
   private final ShardMap shardMap;
-  private final long maxQueueBytes;
+  private final RouterContext context;
   private final LookupCoalescer lookups;
-  private final RelaySelector relaySelector;
   private final LongAdder relayedCount;
-  private final ProbeLimiter probeLimiter;
   private final Map<Integer, ShardClient> clientsByShard = new HashMap<>();
 
   public ShardRouter(RpcNode rpc, Membership membership, ShardMap shardMap, Settings settings) {
     this.rpc = rpc;
     this.membership = membership;
     this.shardMap = shardMap;
-    probeLimiter = new ProbeLimiter(rpc.getEnvironment().clock());
     eventLoop = rpc.getEnvironment().eventLoop();
-    maxQueueBytes = settings.getValue(MetadataSettings.QUEUE_BYTES);
     lookups =
         new LookupCoalescer(
             rpc.getEnvironment(),
             (lookup, timeoutNanos, callback) ->
                 routeOperation(lookup, /* isRelayed= */ false, timeoutNanos, callback),
             shardMap::getShardId,
+            this::hasLookupBacklog,
             settings.getValue(MetadataSettings.CACHE_BYTES),
             settings.getValue(MetadataSettings.QUEUE_BYTES));
-    relaySelector =
-        new RelaySelector(
-            rpc.getEnvironment(),
+    context =
+        new RouterContext(
+            rpc,
             membership,
-            settings.getValue(MetadataSettings.RELAY_MIN_BROKERS));
+            shardMap,
+            new ProbeLimiter(rpc.getEnvironment().clock()),
+            new RelaySelector(
+                rpc.getEnvironment(),
+                membership,
+                settings.getValue(MetadataSettings.RELAY_MIN_BROKERS)),
+            new RelayMonitor(rpc),
+            new SharedTicker(eventLoop),
+            settings.getValue(MetadataSettings.QUEUE_BYTES));
     relayedCount =
         rpc.getEnvironment()
             .metrics()
@@ -112,7 +122,6 @@ public final class ShardRouter implements MetadataService {
     acceptOperation(operation, /* isRelayed= */ false, timeoutNanos, callback);
   }
 
-  /** Refuses unless this broker calls the shard itself, so that relays form no chain. */
   private void relayRequest(RpcCall<ShardRequest, ShardResponse> call) {
     ShardRequest request = call.getRequest();
     if (request.hasForwardToId()) {
@@ -120,23 +129,29 @@ public final class ShardRouter implements MetadataService {
       return;
     }
     ShardInfo shard = shardMap.findShard(request.getShardId());
-    if (shard == null || relaySelector.selectRelay(request.getShardId()) != null) {
+    if (shard == null) {
       call.sendFailure(
-          ErrorCode.SHARD_UNAVAILABLE,
-          "the broker is not the relay of shardId=" + request.getShardId());
+          ErrorCode.SHARD_UNAVAILABLE, "the relay does not know shardId=" + request.getShardId());
       return;
     }
+    ShardClient client = getClient(shard);
+    client.serveAsRelay();
     relayedCount.add(request.getOperationsCount());
     var response = new PendingResponse(call, shard);
     response.sendIfComplete();
     for (int index = 0; index < request.getOperationsCount(); index++) {
       int outcomeIndex = index;
-      // The origin must time out first, so that it bypasses a relay that cannot reach the shard.
+      Operation operation = request.getOperations(index);
       acceptOperation(
-          request.getOperations(index),
+          operation,
           /* isRelayed= */ true,
-          RelayRoute.REQUEST_TIMEOUT_NANOS * 5 / 4,
+          RELAYED_TIMEOUT_NANOS,
           result -> {
+            if ((result.hasErrorCode(ErrorCode.SHARD_UNAVAILABLE)
+                    || result.hasErrorCode(ErrorCode.TIMEOUT))
+                && !client.isBacklogged(OperationClass.classifyOperation(operation))) {
+              response.reportSilentShard();
+            }
             if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
               response.attachShard(Objects.requireNonNull(shardMap.findShard(shard.getShardId())));
             }
@@ -154,7 +169,8 @@ public final class ShardRouter implements MetadataService {
     if (invalid != null) {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(invalid)));
     } else if (operation.hasLookupTopic()) {
-      lookups.lookUpTopic(operation.getLookupTopic(), timeoutNanos, callback);
+      lookups.lookUpTopic(
+          operation.getLookupTopic(), operation.getWaitsForBacklog(), timeoutNanos, callback);
     } else {
       routeOperation(operation, isRelayed, timeoutNanos, callback);
     }
@@ -179,20 +195,17 @@ public final class ShardRouter implements MetadataService {
           eventLoop.bindCallback(callback));
       return;
     }
-    clientsByShard
-        .computeIfAbsent(
-            shard.getShardId(),
-            _ ->
-                new ShardClient(
-                    rpc,
-                    membership,
-                    probeLimiter,
-                    relaySelector,
-                    shardMap,
-                    this::routeOperation,
-                    shard,
-                    maxQueueBytes))
-        .submitOperation(operation, isRelayed, timeoutNanos, callback);
+    getClient(shard).submitOperation(operation, isRelayed, timeoutNanos, callback);
+  }
+
+  private ShardClient getClient(ShardInfo shard) {
+    return clientsByShard.computeIfAbsent(
+        shard.getShardId(), _ -> new ShardClient(context, this::routeOperation, shard));
+  }
+
+  private boolean hasLookupBacklog(int shardId) {
+    ShardClient client = clientsByShard.get(shardId);
+    return client != null && client.isBacklogged(OperationClass.LOOKUP);
   }
 
   static @Nullable ShardInfo findShard(ShardMap shardMap, Operation operation) {

@@ -36,6 +36,7 @@ class LookupCoalescerTest {
           (operation, _, callback) ->
               requests.add(new Request(operation.getLookupTopic(), callback)),
           nameHash -> nameHash == TopicNames.hashName("other-shard") ? 1 : 0,
+          _ -> false,
           1 << 20,
           50 << 10);
 
@@ -75,6 +76,7 @@ class LookupCoalescerTest {
     for (int index = 0; index < 150; index++) {
       coalescer.lookUpTopic(
           LookupTopic.newBuilder().setName("topic-" + index).build(),
+          /* waitsForBacklog= */ false,
           Long.MAX_VALUE / 4,
           results::add);
     }
@@ -89,7 +91,10 @@ class LookupCoalescerTest {
     // G4: the limit is reached again, but not by this topic's shard.
     startLookup(LookupTopic.newBuilder());
     coalescer.lookUpTopic(
-        LookupTopic.newBuilder().setName("other-shard").build(), Long.MAX_VALUE / 4, results::add);
+        LookupTopic.newBuilder().setName("other-shard").build(),
+        /* waitsForBacklog= */ false,
+        Long.MAX_VALUE / 4,
+        results::add);
     simulator.runFor(Duration.ofMillis(1));
 
     assertThat(requests.getLast().lookup().getName()).isEqualTo("other-shard");
@@ -110,7 +115,11 @@ class LookupCoalescerTest {
   }
 
   private void startLookup(LookupTopic.Builder lookup) {
-    coalescer.lookUpTopic(lookup.setName("t").build(), TimeUnit.SECONDS.toNanos(1), results::add);
+    coalescer.lookUpTopic(
+        lookup.setName("t").build(),
+        /* waitsForBacklog= */ false,
+        TimeUnit.SECONDS.toNanos(1),
+        results::add);
     simulator.runFor(Duration.ofMillis(1));
   }
 }

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class RangeAcquisition {
   private static final int NO_EPOCH = -1;
 
-  /** Bounds the wait of a load, at 2 s for each read. */
-  private static final int MAX_REREAD_COUNT = 4;
-
   private final LeaderContext context;
   private final LedRange range;
   private final RangeId rangeId;
@@ -37,7 +34,7 @@ final class RangeAcquisition {
   private long deferralEndTick;
   private boolean deferred;
   private boolean started;
-  private boolean isRereading;
+  private boolean isReading;
   private @Nullable Cancellable retryTimer;
 
   RangeAcquisition(LeaderContext context, LedRange range, RangeId rangeId) {
@@ -62,9 +59,13 @@ final class RangeAcquisition {
     }
   }
 
-  /** Returns whether the recovery waits for its turn, or the read for a shard that is busy. */
-  boolean isBacklogged() {
-    return deferred ? context.followers().isRecoveryScheduled(rangeId) : isRereading;
+  /** Returns whether the recovery waits for its turn. */
+  boolean isRecoveryQueued() {
+    return deferred && context.followers().isRecoveryScheduled(rangeId);
+  }
+
+  boolean isReading() {
+    return isReading;
   }
 
   /** Returns where the range went from this broker, if only its shard's answer is awaited. */
@@ -147,20 +148,15 @@ final class RangeAcquisition {
     started = true;
     deferred = false;
     retryTimer = null;
+    isReading = true;
     context.shard().getRange(rangeId, this::onRangeRead);
   }
 
   private void onRangeRead(Result<RangeState> result) {
-    isRereading = false;
+    isReading = false;
     if (result.isFailure()) {
       if (recoveryEpoch != NO_EPOCH && Failures.isRetryable(result.getFailure())) {
         retryLater(result.getFailure());
-      } else if (result.hasErrorCode(ErrorCode.SHARD_UNAVAILABLE)
-          && context.shard().getActivity(rangeId).availability.isBacklogged()
-          && retryCount++ < MAX_REREAD_COUNT) {
-        // Refused clients would look their topics up and return, which lengthens the shard's queue.
-        isRereading = true;
-        readRange();
       } else {
         range.endLeadership(result.getFailure());
       }

@@ -147,7 +147,7 @@ final class RangeParticipant {
   void runPeriodicWork() {
     List.copyOf(openByProducer.values()).forEach(OpenTransaction::readOutcomeIfDue);
     for (WaitQueue queue : List.copyOf(waitingByProducer.values())) {
-      if (queue.isExpired()) {
+      if (queue.isExpired(/* awaitsShard= */ false)) {
         queue.failAll(
             Failures.create(
                 ErrorCode.RANGE_UNAVAILABLE,

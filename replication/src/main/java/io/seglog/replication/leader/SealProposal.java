@@ -53,6 +53,7 @@ final class SealProposal {
   private int retryCount;
   private boolean refusalLogged;
   private boolean urgent;
+  private boolean isSent;
 
   /** Set while the shard has not answered. Another broker may seal the segment meanwhile. */
   private boolean mayBeSuperseded;
@@ -78,6 +79,11 @@ final class SealProposal {
     sealedProducerCount = producers.getProducerCount();
     seal = addProducerState(context, addTransactions(end, segment.getBaseOffset()), producers);
     empty = seal.getEndOffset() == segment.getBaseOffset();
+  }
+
+  /** Returns whether a command awaits the answer of the shard. */
+  boolean isSent() {
+    return isSent;
   }
 
   boolean isUrgent() {
@@ -110,6 +116,7 @@ final class SealProposal {
    * otherwise add a command that has no effect to the Raft log for each of its segments.
    */
   void sendCommand() {
+    isSent = true;
     if (mayBeSuperseded) {
       context.shard().getAppliedSeal(segmentId, this::onRangeRead);
     } else {
@@ -172,6 +179,7 @@ final class SealProposal {
   }
 
   private void onResult(SealAndOpen command, Result<RangeState> result) {
+    isSent = false;
     if (result.isSuccess()) {
       context.peers().recentSeals().addEvent();
       RangeState state = result.getValue();

@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 /**
  * The shard operations of a leader. A failure is definite only if the range does not exist, or a
  * seal is invalid. Otherwise it has a retryable code that tells a client that its own request had
- * no effect.
+ * no effect. A read or a seal times out only if its shard is silent, and not while it has a
+ * backlog.
  */
 final class ShardCalls {
   static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -95,7 +96,7 @@ final class ShardCalls {
       Consumer<Result<RangeState>> callback) {
     boolean hasSeal = operation.getSealAndOpen().hasSeal();
     metadata.submitOperation(
-        operation.build(),
+        operation.setWaitsForBacklog(true).build(),
         timeoutNanos,
         getActivity(rangeId)
             .availability

@@ -19,6 +19,9 @@ import java.util.function.Consumer;
 final class WaitQueue {
   private static final int TIMEOUT_TICKS = 3 * Ticker.TICKS_PER_SECOND;
 
+  /** Limits how long a busy shard delays the later responses of a Kafka connection. */
+  private static final int BACKLOG_TIMEOUT_TICKS = 10 * Ticker.TICKS_PER_SECOND;
+
   /** A wait of this length is longer than a roll on a healthy shard. */
   private static final int DELAY_TICKS = 10;
 
@@ -56,8 +59,8 @@ final class WaitQueue {
   }
 
   /** Returns whether no request has left the queue for too long. */
-  boolean isExpired() {
-    return getWaitTicks() >= TIMEOUT_TICKS;
+  boolean isExpired(boolean awaitsShard) {
+    return getWaitTicks() >= (awaitsShard ? BACKLOG_TIMEOUT_TICKS : TIMEOUT_TICKS);
   }
 
   void restartTimeout() {
@@ -113,12 +116,16 @@ final class WaitQueue {
   }
 
   void failAll(Failure failure) {
+    failAppends(failure);
+    completeLoads(Result.ofFailure(failure));
+  }
+
+  void failAppends(Failure failure) {
     for (int count = appends.size(); count > 0 && hasAppends(); count--) {
       QueuedAppend append = appends.remove();
       releaseAppend(append);
       append.listener().onAppendFailed(append.tag(), failure);
     }
-    completeLoads(Result.ofFailure(failure));
   }
 
   private long getWaitTicks() {

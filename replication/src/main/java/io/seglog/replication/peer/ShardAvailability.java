@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 public final class ShardAvailability {
   private long answerCount;
   private boolean unavailable;
-  private boolean backlogged;
 
   /**
    * Returns whether the shard has answered nothing since the start of an operation that timed out.
@@ -18,11 +17,6 @@ public final class ShardAvailability {
    */
   public boolean isUnavailable() {
     return unavailable;
-  }
-
-  /** Returns whether the shard has answered during the last operation that timed out. */
-  public boolean isBacklogged() {
-    return backlogged;
   }
 
   /** Wraps the {@code callback} of an operation that starts now. */
@@ -33,10 +27,7 @@ public final class ShardAvailability {
         recordAnswer();
       } else {
         switch (result.getFailure().getCode()) {
-          case SHARD_UNAVAILABLE, TIMEOUT -> {
-            backlogged = answerCount != initialAnswerCount;
-            unavailable |= !backlogged;
-          }
+          case SHARD_UNAVAILABLE, TIMEOUT -> unavailable |= answerCount == initialAnswerCount;
           // The local router also reports these.
           case OVERLOADED, OUTCOME_UNKNOWN -> {}
           default -> recordAnswer();

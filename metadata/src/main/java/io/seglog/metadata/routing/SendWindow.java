@@ -1,0 +1,54 @@
+package io.seglog.metadata.routing;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits the operations of one class that this broker has at a shard's leader. The limit follows
+ * the round trip time, so a backlog waits at the brokers that cause it, and the leader keeps
+ * answering each of them within the timeout of a request.
+ */
+final class SendWindow {
+  /** The initial windows of all brokers add up to about this many operations. */
+  private static final int INITIAL_CLUSTER_SIZE = 1024;
+
+  private static final int MIN_SIZE = 8;
+  private static final int MAX_SIZE = 8192;
+
+  /** The window grows below this queueing delay, and shrinks above twice as much. */
+  private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** A longer round trip is not the latency of the network and the disks alone. */
+  private static final long MAX_BASE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
+  private int size = MIN_SIZE;
+  private int usedCount;
+  private long baseRoundTripNanos = MAX_BASE_NANOS;
+
+  /** Forgets what an earlier burst has shown, because all brokers may now start at once. */
+  void reset(int brokerCount) {
+    size = Math.max(MIN_SIZE, INITIAL_CLUSTER_SIZE / Math.max(1, brokerCount));
+    baseRoundTripNanos = MAX_BASE_NANOS;
+  }
+
+  /** Returns 0 until half of the window is free, so that requests stay large. */
+  int getFreeCount() {
+    return usedCount > size / 2 ? 0 : size - usedCount;
+  }
+
+  void startRequest(int operationCount) {
+    usedCount += operationCount;
+  }
+
+  void endRequest(int operationCount, boolean isAnswered, long roundTripNanos) {
+    if (isAnswered) {
+      baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
+    }
+    long delayNanos = roundTripNanos - baseRoundTripNanos;
+    if (delayNanos > 2 * TARGET_DELAY_NANOS) {
+      size = Math.max(MIN_SIZE, size - Math.ceilDiv(operationCount, 2));
+    } else if (isAnswered && delayNanos < TARGET_DELAY_NANOS && usedCount > size / 2) {
+      size = Math.min(MAX_SIZE, size + operationCount);
+    }
+    usedCount -= operationCount;
+  }
+}
