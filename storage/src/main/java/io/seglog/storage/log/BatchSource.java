@@ -6,10 +6,4 @@ import java.nio.ByteBuffer;
 public interface BatchSource {
   /** Copies {@code sizeBytes} of one segment's batches, starting at {@code address}. */
   void copyBatches(long address, int sizeBytes, ByteBuffer destination, int destinationIndex);
-
-  /**
-   * Starts to load the batches that a later {@link #copyBatches} reads into the CPU cache. The
-   * misses of consecutive calls overlap, whereas each copy waits for the size of its batch.
-   */
-  default void prefetchBatches(long address, int sizeBytes) {}
 }

@@ -29,7 +29,6 @@ public final class FrameChunks {
   private static final int MIN_RATE_CLASS = -8;
   private static final int RATE_CLASS_COUNT = 32;
   private static final int INITIAL_CAPACITY = 16;
-  private static final int PREFETCHED_RUN_COUNT = 32;
 
   private long[] chunkFields = new long[INITIAL_CAPACITY * CHUNK_FIELD_COUNT];
   private byte[] rateClasses = new byte[INITIAL_CAPACITY];
@@ -126,9 +125,6 @@ public final class FrameChunks {
     }
     // The runs of a log frame are adjacent in the source, which is thus read sequentially.
     for (int index = 0; index < 2 * runCount; index += 2) {
-      if (index % (2 * PREFETCHED_RUN_COUNT) == 0) {
-        prefetchRuns(source, index);
-      }
       int chunkIndex = (int) (runFields[index + 1] >> Integer.SIZE);
       int sizeBytes = (int) runFields[index + 1];
       source.copyBatches(runFields[index], sizeBytes, buffer, endIndexes[chunkIndex]);
@@ -158,13 +154,6 @@ public final class FrameChunks {
                 chunkFields[index + MAX_TIMESTAMP]),
             chunkFields[index + FIRST_ADDRESS]);
       }
-    }
-  }
-
-  private void prefetchRuns(BatchSource source, int startIndex) {
-    int endIndex = Math.min(2 * runCount, startIndex + 2 * PREFETCHED_RUN_COUNT);
-    for (int index = startIndex; index < endIndex; index += 2) {
-      source.prefetchBatches(runFields[index], (int) runFields[index + 1]);
     }
   }
 

@@ -53,11 +53,6 @@ final class CachedChunks implements SortSource {
   }
 
   @Override
-  public void prefetchBatches(long address, int sizeBytes) {
-    pages.prefetchBatches(address, sizeBytes);
-  }
-
-  @Override
   public void copyBatches(
       long address, int sizeBytes, ByteBuffer destination, int destinationIndex) {
     pages.copyBatches(address, sizeBytes, destination, destinationIndex);
