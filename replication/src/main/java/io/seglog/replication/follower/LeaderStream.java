@@ -45,6 +45,7 @@ final class LeaderStream {
   /** Holds null for a slot that is free, or whose segment is fenced. */
   private final List<@Nullable FollowerReplica> replicasBySlot = new ArrayList<>();
 
+  private final ReplicaPrefetcher prefetcher = new ReplicaPrefetcher(replicasBySlot);
   private final Queue<UnsyncedFrame> unsyncedFrames = new ArrayDeque<>();
   private final List<SegmentId> unsentRejections = new ArrayList<>();
   private RpcChannel channel;
@@ -177,7 +178,11 @@ final class LeaderStream {
       verifyChecksum(payload);
     }
     long previousEntryCount = receivedEntryCount;
+    int prefetchedIndex = 0;
     while (payload.isReadable() && channel.isOpen()) {
+      if (payload.readerIndex() >= prefetchedIndex) {
+        prefetchedIndex = prefetcher.prefetchReplicas(payload);
+      }
       handleEntry(payload);
     }
     if (receivedEntryCount > previousEntryCount) {

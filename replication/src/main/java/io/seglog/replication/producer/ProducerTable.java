@@ -113,6 +113,12 @@ public final class ProducerTable {
         producerLimit == 0 ? MAX_PRODUCER_COUNT : Math.min(producerLimit, MAX_PRODUCER_COUNT);
   }
 
+  /** Loads the producer's likely entry into the CPU cache. The result has no meaning. */
+  public int prefetchEntry(long producerId) {
+    int entry = getFirstProbedEntry(producerId);
+    return producerCount == 0 ? 0 : entries[entry] + entries[entry + ENTRY_LENGTH - 1];
+  }
+
   public boolean hasProducer(long producerId) {
     return findEntry(producerId) != NO_ENTRY;
   }
@@ -474,7 +480,7 @@ public final class ProducerTable {
 
   /** Returns the producer's entry, or the free entry at which it would be inserted. */
   private int probeEntries(long producerId) {
-    int entry = ((int) Hashes.mixBits(producerId) & slotMask) * ENTRY_LENGTH;
+    int entry = getFirstProbedEntry(producerId);
     while (entries[entry + HEADER] != 0 && getProducerId(entry) != producerId) {
       entry = entry + ENTRY_LENGTH == entries.length ? 0 : entry + ENTRY_LENGTH;
     }
@@ -528,6 +534,10 @@ public final class ProducerTable {
   }
 
   /** Returns a power of two that keeps the load factor near or below 0.8, and one entry free. */
+  private int getFirstProbedEntry(long producerId) {
+    return ((int) Hashes.mixBits(producerId) & slotMask) * ENTRY_LENGTH;
+  }
+
   private static int computeArrayLength(int entryCount) {
     return Integer.highestOneBit(entryCount + entryCount / 4) * 2 * ENTRY_LENGTH;
   }
