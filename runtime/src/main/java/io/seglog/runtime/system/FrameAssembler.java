@@ -39,7 +39,9 @@ final class FrameAssembler {
       if (bufferedBytes < LENGTH_PREFIX_BYTES) {
         return false;
       }
-      frameSizeBytes = removeLengthPrefix();
+      ByteBuf prefix = removeBytes(LENGTH_PREFIX_BYTES);
+      frameSizeBytes = prefix.readInt();
+      prefix.release();
       if (frameSizeBytes < 1 || frameSizeBytes > maxFrameBytes) {
         throw new MalformedDataException(
             "frame sizeBytes=%d is outside [1, %d]".formatted(frameSizeBytes, maxFrameBytes));
@@ -98,21 +100,13 @@ final class FrameAssembler {
     }
   }
 
-  private int removeLengthPrefix() {
-    ByteBuf chunk = chunks.getFirst();
-    if (chunk.readableBytes() > LENGTH_PREFIX_BYTES) {
-      bufferedBytes -= LENGTH_PREFIX_BYTES;
-      return chunk.readInt();
-    }
-    ByteBuf prefix = removeBytes(LENGTH_PREFIX_BYTES);
-    int sizeBytes = prefix.readInt();
-    prefix.release();
-    return sizeBytes;
-  }
-
-  /** Returns a copy. */
   private ByteBuf removeBytes(int sizeBytes) {
     bufferedBytes -= sizeBytes;
+    if (chunks.getFirst().readableBytes() >= sizeBytes) {
+      ByteBuf slice = chunks.getFirst().readRetainedSlice(sizeBytes);
+      releaseConsumedChunk();
+      return slice;
+    }
     ByteBuf copy = ByteBufAllocator.DEFAULT.directBuffer(sizeBytes, sizeBytes);
     while (copy.isWritable()) {
       ByteBuf chunk = chunks.getFirst();

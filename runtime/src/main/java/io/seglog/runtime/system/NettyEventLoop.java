@@ -16,14 +16,6 @@ import java.util.concurrent.TimeUnit;
 final class NettyEventLoop implements EventLoop {
   private static final long TICK_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** No lambda, because code of the C1 compiler calls into the JVM to allocate one. */
-  private record GuardedTask(NettyEventLoop loop, Runnable task) implements Runnable {
-    @Override
-    public void run() {
-      loop.runGuarded(task);
-    }
-  }
-
   private final IoEventLoop ioLoop;
   private final SystemHost host;
   private final long gridOriginNanos = System.nanoTime();
@@ -47,7 +39,7 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     try {
-      ioLoop.execute(new GuardedTask(this, task));
+      ioLoop.execute(() -> runGuarded(task));
     } catch (RejectedExecutionException e) {
       // The host is closed, so the task is dropped like those that were still queued.
     }
@@ -55,7 +47,7 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
-    Future<?> timer = ioLoop.schedule(new GuardedTask(this, task), delayNanos, TimeUnit.NANOSECONDS);
+    Future<?> timer = ioLoop.schedule(() -> runGuarded(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> timer.cancel(false);
   }
 

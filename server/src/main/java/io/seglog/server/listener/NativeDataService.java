@@ -1,6 +1,5 @@
 package io.seglog.server.listener;
 
-import java.util.function.Function;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.frame.SubscriptionFrames;
 import io.seglog.replication.DataLoopContext;
@@ -59,14 +58,13 @@ public final class NativeDataService {
         .environment()
         .memory()
         .addSource(MemoryKind.SUBSCRIPTIONS, subscriptionBudget::getSubscriptionCount);
-    Function<RpcChannel, AppendSession> sessionFactory = this::createAppendSession;
     context
         .rpc()
         .registerMessage(
             MessageType.APPEND,
             (channel, payload) ->
                 channel
-                    .getState(AppendSession.class, sessionFactory)
+                    .getState(AppendSession.class, this::createAppendSession)
                     .handleAppends(payload));
     context
         .rpc()

@@ -17,18 +17,14 @@ public final class FrameEncoder {
   public FrameEncoder(ByteBuffer buffer, long fileTag, Frame.Header fields, int chunkCount) {
     this.buffer = buffer;
     checksums = new Checksums(buffer);
-    ByteBuffer header = buffer.duplicate();
-    header.putInt(Frame.MAGIC).putInt(0).putInt(Frame.VERSION);
-    header.putLong(fileTag).putLong(fields.sequence());
-    header.putInt(fields.repeatedEvents().size()).putInt(fields.events().size());
-    header.putInt(chunkCount).putLong(fields.firstRepeatedSequence());
-    entryIndex = header.position();
-    if (fields.getEventCount() > 0) {
-      ByteBuf events = Unpooled.wrappedBuffer(header).clear();
-      fields.repeatedEvents().forEach(event -> event.writeTo(events));
-      fields.events().forEach(event -> event.writeTo(events));
-      entryIndex += events.writerIndex();
-    }
+    ByteBuf header = Unpooled.wrappedBuffer(buffer).clear();
+    header.writeInt(Frame.MAGIC).writeInt(0).writeInt(Frame.VERSION);
+    header.writeLong(fileTag).writeLong(fields.sequence());
+    header.writeInt(fields.repeatedEvents().size()).writeInt(fields.events().size());
+    header.writeInt(chunkCount).writeLong(fields.firstRepeatedSequence());
+    fields.repeatedEvents().forEach(event -> event.writeTo(header));
+    fields.events().forEach(event -> event.writeTo(header));
+    entryIndex = header.writerIndex();
     chunkIndex = Math.toIntExact(Frame.computeHeaderBytes(fields.getEventCount(), chunkCount));
   }
 
