@@ -7,9 +7,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the replicas of a frame's next batches into the CPU cache. Storing a batch waits for a chain
- * of four cache misses. Here the chains of many batches advance together, so their misses overlap,
- * which saves a fifth of a follower's time (journal/cpu-per-record.md). It changes no replica.
+ * Loads the replicas of a frame's next batches into the CPU cache. Storing a batch waits for a
+ * chain of four cache misses. Here the chains of many batches advance together, so their misses
+ * overlap, which saves a fifth of a follower's time (journal/cpu-per-record.md). It changes no
+ * replica.
  */
 final class ReplicaPrefetcher {
   private static final int MAX_BATCH_COUNT = 32;
