@@ -45,3 +45,21 @@ without a marker can still be hidden if an earlier one of its epoch aborted. Tha
 The same tests found a second fault. A gap at the *end* of a rebuilt range did not mark its open transactions, so a version 1 batch joined one whose marker might be on the lost disks.
 
 With two of a register's three shards recovered from backups that predate the outcomes, commits, aborts, fences and pending offsets held in both versions. With all three, the ids vanish, and a zombie's commit fails.
+
+## Measurements
+
+Five brokers and one shard on four cores of a busy host. A client read the state five times while another thread repeated a lookup in that shard, which passes through the capturing loop.
+
+| Shard | Capture, encoding and first chunk | Other chunks | Slowest lookup during the read | The same in the second before |
+|---|---|---|---|---|
+| 100 ranges, 9 KB | 4 to 6 ms (first read 83) | | 1 to 3 ms (61) | 6 to 8 ms |
+| 10,000 ranges, about 85,000 segments, 3.5 MB | 41 to 63 ms (117) | 13 to 17 ms | 9 to 12 ms (51) | 8 to 10 ms |
+| 10,000 ranges, 135,000 segments, 5.3 MB | 48 to 67 ms (153) | 20 to 27 ms | 6 to 13 ms (96) | 7 to 14 ms |
+
+The first read is slow also for the smallest shard, and the brokers had served three backups by then, so I attribute it to class loading in the client. I did not trace that.
+
+Of the 14 s for the second shard's recovery, the attempt took 3.4 s. Each poll without a quorum waits 1.5 s, and an upload needs two. About 6 s followed the election, while the command waited for the restarted brokers' active segments.
+The third shard took 22 s, including the start of its three brokers. With three of five whole disks deleted, the first took 5.1 s, and exited with 75 for the segments that only those disks held.
+A shard of the design point, with 1.6 million segments and 55 MB, was not measured: the load rolled only about 1,200 segments a second.
+
+`ShardBackupTest.servesEveryStoredRecordAfterLossOfAllVoters` passed 60 seeds.

@@ -49,6 +49,21 @@ final class TransactionTableTest {
   }
 
   @Test
+  void hidesBatchesBeforeUnscannedOnesIfNextMarkerHasAnotherNumber() {
+    appendRecords(0, 0);
+    appendControl(0, 0, ControlRecord.Type.ABORT);
+    appendBatch(new ControlRecord(ControlRecord.Type.BEGIN, 1).createBatch(0, (short) 0, 0));
+    appendRecords(0, 0);
+    appendBatch(new ControlRecord(ControlRecord.Type.COMMIT, 1).createBatch(0, (short) 0, 0));
+    TransactionTable table = replayLog(new TransactionTable(), 0, 1);
+
+    table.recordUnscannedBatches(1);
+
+    assertThat(replayLog(table, 3, 5).getAborts())
+        .containsExactly(AbortedIntervals.createInterval(0, 0, 1));
+  }
+
+  @Test
   void lastStableOffsetCountsOnlyCommittedMarkers() {
     generateLog();
     TransactionTable exact = replayLog(new TransactionTable(), 0, log.size());

@@ -30,7 +30,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TransactionRecoveryTest {
   private static final String TOPIC = "events";
 
-  /** The three shards share no voter. */
   private final TransactionCluster cluster =
       new TransactionCluster(Long.getLong("simulation.seed", 1), 15, Settings.DEFAULTS);
 
@@ -76,6 +75,23 @@ class TransactionRecoveryTest {
 
     assertThat(producer.endTransaction(true)).isEqualTo(NONE);
     assertThat(cluster.readCommittedValues(TOPIC, startOffset)).containsExactly("committed");
+  }
+
+  @Test
+  void commitsAmbiguousNumberOnlyWhileAllCandidatesAreCommitted() {
+    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
+    TransactionKey key = producer.getFirstTransaction().toBuilder().setNumberIsMinimum(true).build();
+    for (boolean commits : List.of(true, true, false)) {
+      sendValues(producer, "value");
+      assertThat(producer.endTransaction(commits)).isEqualTo(NONE);
+
+      assertThat(cluster.resolveOutcome(key))
+          .isEqualTo(commits ? TransactionOutcome.TRANSACTION_COMMITTED : TransactionOutcome.TRANSACTION_ABORTED);
+    }
+
+    startProducer(cluster, "id", Protocol.VERSION_2);
+
+    assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_ABORTED);
   }
 
   @Test

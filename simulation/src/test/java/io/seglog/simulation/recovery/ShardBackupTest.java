@@ -57,13 +57,7 @@ class ShardBackupTest {
     fixture.createTopic(
         "compacted",
         2,
-        Map.of(
-            "segment.bytes",
-            "8192",
-            "cleanup.policy",
-            "compact",
-            "min.cleanable.dirty.ratio",
-            "0"));
+        RecoveryFixture.COMPACTED_SEGMENTS);
     appendKeyedRecords(fixture);
     ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     changeCluster(fixture);

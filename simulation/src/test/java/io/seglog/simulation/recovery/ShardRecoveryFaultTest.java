@@ -113,13 +113,7 @@ class ShardRecoveryFaultTest {
     fixture.createTopic(
         "compacted",
         2,
-        Map.of(
-            "segment.bytes",
-            "8192",
-            "cleanup.policy",
-            "compact",
-            "min.cleanable.dirty.ratio",
-            "0"));
+        RecoveryFixture.COMPACTED_SEGMENTS);
     fixture.createTopic("recreated", 2, SMALL_SEGMENTS);
     appendKeyedRecords(fixture);
     List<SimulatedBroker> majority = fixture.listMajority();

@@ -421,13 +421,7 @@ class ShardRecoveryTest {
     fixture.createTopic(
         "compacted",
         1,
-        Map.of(
-            "segment.bytes",
-            "8192",
-            "cleanup.policy",
-            "compact",
-            "min.cleanable.dirty.ratio",
-            "0"));
+        RecoveryFixture.COMPACTED_SEGMENTS);
     appendKeyedRecords(fixture);
     List<SimulatedBroker> majority = fixture.listMajority();
     fixture.isolateMinority();
