@@ -26,6 +26,8 @@ The name is still lost if those brokers have restarted or unloaded the range. St
   backup, a repair explains the absence too, and before a lost segment the start offset passed readable records. I found it by reading; `takesNoMovedSegmentOfBackupForDeleted` gives start offset 9 instead of 0 without the fix.
   My first version of that test failed with and without the fix, because its epochs were impossible.
 - **A generation number was used twice.** A test destroyed all Raft files within a gossip tick of a recovery, before any broker had saved the new shard map. The coordinator now saves it at once, and a new generation also exceeds the backup's.
+- **`shard recover` once exited with 0 while a range waited.** It waited for the failure detector of the answering broker, but the shard's leader counts stalled ranges by its own view. The health now
+  names the brokers that its scan found suspected. The logs of that run do not show liveness, so this cause is inferred from the code. A lost broker that neither suspects yet still counts as running.
 
 ## A version 1 transaction without its BEGIN
 

@@ -220,7 +220,9 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
 
   /** Aborts the open number if {@code transaction} may be it, because a range hides that. */
   IdState abortIfAmbiguous(TransactionKey transaction) {
-    return isAmbiguous(transaction) && isCurrentBegun() ? withRecord(fenceOwner(true)) : this;
+    return isAmbiguous(transaction) && isCurrentBegun()
+        ? applyTimeout(getCurrentNumber(), /* ageMillis= */ Long.MAX_VALUE)
+        : this;
   }
 
   /** Reports a commit only if all numbers that an ambiguous transaction can have are committed. */

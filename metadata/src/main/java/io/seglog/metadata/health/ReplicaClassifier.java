@@ -43,6 +43,10 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
         && matchesMember(replica, member -> member.liveness() == Liveness.ALIVE);
   }
 
+  boolean isSuspected(BrokerIdentity replica) {
+    return matchesMember(replica, member -> member.liveness() == Liveness.SUSPECT);
+  }
+
   public boolean isReadable(BrokerIdentity replica) {
     return matchesMember(
         replica,

@@ -49,6 +49,9 @@ public final class ShardHealthScanner {
       lost = classifier.membership().isLost(replica);
       readable = classifier.isReadable(replica);
       runningUnsuspected = classifier.isRunningUnsuspected(replica);
+      if (classifier.isSuspected(replica)) {
+        health.addSuspectedBrokerIds(brokerId);
+      }
     }
   }
 

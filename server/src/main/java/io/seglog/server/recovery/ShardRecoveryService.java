@@ -166,10 +166,12 @@ public final class ShardRecoveryService {
                   request.getShardId(),
                   generation == 0 ? "" : " in the recovered generation " + generation));
     }
-    // The health counts the replicas of a suspected broker as available.
-    if (health.getGeneration().getReport().getMissingBrokerIdsList().stream()
-        .flatMap(brokerId -> Stream.ofNullable(membership.findMember(brokerId)))
-        .anyMatch(member -> member.liveness() == Liveness.SUSPECT)) {
+    // The health counts the replicas of a suspected broker as available, by the leader's gossip.
+    List<Integer> missingIds = health.getGeneration().getReport().getMissingBrokerIdsList();
+    if (missingIds.stream().anyMatch(health.getSuspectedBrokerIdsList()::contains)
+        || missingIds.stream()
+            .flatMap(brokerId -> Stream.ofNullable(membership.findMember(brokerId)))
+            .anyMatch(member -> member.liveness() == Liveness.SUSPECT)) {
       return Result.ofValue(describeWork("waiting for the failure detector"));
     }
     return Result.ofValue(

@@ -80,13 +80,17 @@ class TransactionRecoveryTest {
   @Test
   void commitsAmbiguousNumberOnlyWhileAllCandidatesAreCommitted() {
     WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
-    TransactionKey key = producer.getFirstTransaction().toBuilder().setNumberIsMinimum(true).build();
+    TransactionKey key =
+        producer.getFirstTransaction().toBuilder().setNumberIsMinimum(true).build();
     for (boolean commits : List.of(true, true, false)) {
       sendValues(producer, "value");
       assertThat(producer.endTransaction(commits)).isEqualTo(NONE);
 
       assertThat(cluster.resolveOutcome(key))
-          .isEqualTo(commits ? TransactionOutcome.TRANSACTION_COMMITTED : TransactionOutcome.TRANSACTION_ABORTED);
+          .isEqualTo(
+              commits
+                  ? TransactionOutcome.TRANSACTION_COMMITTED
+                  : TransactionOutcome.TRANSACTION_ABORTED);
     }
 
     startProducer(cluster, "id", Protocol.VERSION_2);

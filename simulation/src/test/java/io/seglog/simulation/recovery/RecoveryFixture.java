@@ -69,7 +69,8 @@ final class RecoveryFixture {
   static final int SHARD_ID = 0;
   static final Map<String, String> SMALL_SEGMENTS = Map.of("segment.bytes", "8192");
   static final Map<String, String> COMPACTED_SEGMENTS =
-      Map.of("segment.bytes", "8192", "cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0");
+      Map.of(
+          "segment.bytes", "8192", "cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0");
 
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final int RECORD_BYTES = 1024;

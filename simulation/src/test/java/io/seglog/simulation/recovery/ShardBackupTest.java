@@ -54,10 +54,7 @@ class ShardBackupTest {
     fixture.createTopic("recreated", 2, SMALL_SEGMENTS);
     fixture.createTopic("deleted", 2, SMALL_SEGMENTS);
     fixture.createTopic("expiring", 2, Map.of("segment.bytes", "8192", "retention.bytes", "30000"));
-    fixture.createTopic(
-        "compacted",
-        2,
-        RecoveryFixture.COMPACTED_SEGMENTS);
+    fixture.createTopic("compacted", 2, RecoveryFixture.COMPACTED_SEGMENTS);
     appendKeyedRecords(fixture);
     ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     changeCluster(fixture);

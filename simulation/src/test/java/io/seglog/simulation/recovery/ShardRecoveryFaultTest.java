@@ -110,10 +110,7 @@ class ShardRecoveryFaultTest {
   void servesEveryStoredRecordAfterSurvivorsMissCleanup(long seed) {
     var fixture = new RecoveryFixture(seed, 9);
     fixture.createTopic("expiring", 2, Map.of("segment.bytes", "8192", "retention.bytes", "50000"));
-    fixture.createTopic(
-        "compacted",
-        2,
-        RecoveryFixture.COMPACTED_SEGMENTS);
+    fixture.createTopic("compacted", 2, RecoveryFixture.COMPACTED_SEGMENTS);
     fixture.createTopic("recreated", 2, SMALL_SEGMENTS);
     appendKeyedRecords(fixture);
     List<SimulatedBroker> majority = fixture.listMajority();

@@ -1,6 +1,7 @@
 package io.seglog.simulation.recovery;
 
 import static io.seglog.simulation.recovery.RecoveryFixture.SMALL_SEGMENTS;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
@@ -16,8 +17,10 @@ import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.DeleteReplicasRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
@@ -110,6 +113,27 @@ class ShardRecoveryTest {
 
     fixture.awaitAppends();
     fixture.appendRecords("fresh", 6, 2);
+  }
+
+  @Test
+  void reportsSuspectedBrokerWhoseSegmentsCountAsAvailable() {
+    RecoveryFixture fixture = createFixture(3);
+    SimulatedBroker follower = fixture.listVoters().getLast();
+    Broker leader = fixture.listVoters().getFirst().findInstance().orElseThrow();
+    follower.getMachine().cutPower();
+    fixture.simulator.runUntil(
+        () ->
+            requireNonNull(leader.controlLoop().membership().findMember(follower.getId()))
+                    .liveness()
+                == Liveness.SUSPECT,
+        Duration.ofSeconds(30));
+
+    Result<OperationResult> result =
+        fixture.submitOperation(
+            Operation.newBuilder().setGetShardHealth(GetShardHealth.getDefaultInstance()));
+
+    assertThat(result.getValue().getShardHealth().getSuspectedBrokerIdsList())
+        .containsOnly(follower.getId());
   }
 
   @Test
@@ -418,10 +442,7 @@ class ShardRecoveryTest {
   void adoptsRetentionAndCompactionThatSurvivorMissed() {
     var fixture = new RecoveryFixture(SEED, 7);
     fixture.createTopic("expiring", 1, Map.of("segment.bytes", "8192", "retention.bytes", "30000"));
-    fixture.createTopic(
-        "compacted",
-        1,
-        RecoveryFixture.COMPACTED_SEGMENTS);
+    fixture.createTopic("compacted", 1, RecoveryFixture.COMPACTED_SEGMENTS);
     appendKeyedRecords(fixture);
     List<SimulatedBroker> majority = fixture.listMajority();
     fixture.isolateMinority();
