@@ -46,6 +46,10 @@ public class BrokerLink {
   private static final int FAILOVER_CONNECT_LIMIT_TICKS = 30;
   private static final int SUSPICION_CHECK_TICKS = 4;
   private static final int SUBSTITUTE_LIMIT_TICKS = 80;
+
+  /** Exceeds the silences of a leader and then of its follower, which precede the question. */
+  private static final long MIN_EARLIER_SUSPICION_MILLIS = 1500;
+
   private static final long SUBSTITUTION_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MAX_CONGESTION_TICKS = 40;
   private static final int FALSE_TIMEOUTS_PER_TICK = 3;
@@ -228,7 +232,7 @@ public class BrokerLink {
   /**
    * Records that this link's broker is a follower of the unavailable {@code leaderLink}. All
    * clients of that leader arrive at once, so it may be silent for seconds. Leaving it would only
-   * add connections, unless gossip suspects it from the start.
+   * add connections, unless gossip suspected it before that leader failed.
    */
   final void substituteFor(BrokerLink leaderLink) {
     replacedLink = leaderLink;
@@ -341,6 +345,7 @@ public class BrokerLink {
           .getControlClient()
           .runIfSuspected(
               endpoint.address(),
+              substitutes && !servesOtherRanges ? MIN_EARLIER_SUSPICION_MILLIS : 0,
               () -> {
                 if (openChannel.equals(channel)
                     && openChannel.getReceivedFrameCount() == frameCount) {

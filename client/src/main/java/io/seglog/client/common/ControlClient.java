@@ -119,9 +119,10 @@ public final class ControlClient {
   }
 
   /**
-   * Runs {@code callback} only if a broker answers that gossip suspects the one at {@code address}.
+   * Runs {@code callback} only if a broker answers that the one at {@code address} is dead, or that
+   * gossip has suspected it for {@code minSuspectedMillis}.
    */
-  void runIfSuspected(Address address, Runnable callback) {
+  void runIfSuspected(Address address, long minSuspectedMillis, Runnable callback) {
     List<Integer> brokerIds = brokers.listBrokerIds(address);
     if (brokerIds.isEmpty()) {
       return;
@@ -133,7 +134,10 @@ public final class ControlClient {
         result -> {
           if (result.isSuccess()
               && result.getValue().getBrokersList().stream()
-                  .noneMatch(broker -> broker.getLiveness() == Liveness.ALIVE)) {
+                  .noneMatch(broker ->
+                      broker.getLiveness() == Liveness.ALIVE
+                          || (broker.getLiveness() == Liveness.SUSPECT
+                              && broker.getSuspectedMillis() < minSuspectedMillis))) {
             callback.run();
           }
         });

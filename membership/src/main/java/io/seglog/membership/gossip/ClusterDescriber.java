@@ -6,10 +6,13 @@ import io.seglog.membership.ShardMap;
 import io.seglog.protocol.message.BrokerDescription;
 import io.seglog.protocol.message.DescribeClusterRequest;
 import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Liveness;
+import io.seglog.runtime.Clock;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 
 /** Answers {@code DESCRIBE_CLUSTER} from the local tables. Unknown broker ids are omitted. */
-record ClusterDescriber(String clusterId, Membership membership, ShardMap shardMap) {
+record ClusterDescriber(String clusterId, Membership membership, ShardMap shardMap, Clock clock) {
   DescribeClusterResponse describeCluster(DescribeClusterRequest request) {
     DescribeClusterResponse.Builder response =
         DescribeClusterResponse.newBuilder()
@@ -35,6 +38,10 @@ record ClusterDescriber(String clusterId, Membership membership, ShardMap shardM
         .setInfo(member.info())
         .setIdentity(member.identity())
         .setLiveness(member.liveness())
+        .setSuspectedMillis(
+            member.liveness() == Liveness.SUSPECT
+                ? TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - member.livenessSinceNanos())
+                : 0)
         .setState(member.state())
         .setLoad(member.load())
         .setLost(membership.isLost(member.identity()))

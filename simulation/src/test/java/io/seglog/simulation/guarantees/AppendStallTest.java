@@ -2,6 +2,7 @@ package io.seglog.simulation.guarantees;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
@@ -117,7 +118,16 @@ class AppendStallTest {
         Stream.concat(Stream.of(route.getLeaderId()), route.getFollowerIdsList().stream())
             .map(id -> fixture.cluster.findBroker(id).orElseThrow())
             .toList();
-    ClientContext client = fixture.cluster.addClient(Duration.ofSeconds(10));
+    // The client's broker for lookups keeps running, so it does learn of the suspicion.
+    SimulatedBroker seed =
+        fixture.cluster.getBrokers().stream()
+            .filter(broker -> !replicas.contains(broker))
+            .findFirst()
+            .orElseThrow();
+    var client =
+        new ClientContext(
+            fixture.cluster.addClient(Duration.ofSeconds(10)).getEnvironment(),
+            ClientConfig.of(seed.getMachine().getHostName() + ":9093"));
     producer = new ProducerCore(client, ProducerConfig.DEFAULT);
     sendRecord(0);
     fixture.runSeconds(1);
