@@ -11,6 +11,7 @@ import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.ReadBufferPool;
 import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;
+import io.seglog.storage.format.Frame;
 import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
@@ -255,7 +256,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     Runnable checkpoint = checkpointer.prepareFileCompletion(file, sizeBytes);
     return () -> {
       indexer.addFile(file);
-      bulkFiles.examineFile(file);
+      bulkFiles.examineFile(file, getLargeChunkBytes());
       checkpoint.run();
     };
   }
@@ -264,6 +265,11 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   public boolean prepareFileExtension() {
     space.recordCompletedUnit();
     return !space.isLow();
+  }
+
+  @Override
+  public int getLargeChunkBytes() {
+    return space.isLow() ? Frame.LOW_SPACE_LARGE_CHUNK_BYTES : Frame.LARGE_CHUNK_BYTES;
   }
 
   @Override

@@ -70,6 +70,19 @@ final class BulkFileTest {
     fixture.assertContents(6, KAFKA_ROUND_COUNT);
   }
 
+  @Test
+  void sortsDefaultKafkaBatchesWhileSpaceIsLow() {
+    fixture.disk.limitFreeBytes(47L * FILE_BYTES);
+    fixture.simulator.runFor(Duration.ofSeconds(2));
+
+    fixture.appendRounds(40, KAFKA_SEGMENT_COUNT, KAFKA_BATCH_BYTES);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    assertThat(fixture.getMetric("bulk_files")).isZero();
+    assertThat(fixture.listFiles(".pack")).isNotEmpty();
+    fixture.assertContents(0, 40);
+  }
+
   @ParameterizedTest(name = "isBadSector={0}")
   @ValueSource(booleans = {false, true})
   void concurrentReadsOfScatteredBatchesEndAtDamage(boolean isBadSector) throws IOException {

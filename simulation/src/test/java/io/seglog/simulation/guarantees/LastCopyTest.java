@@ -57,6 +57,11 @@ class LastCopyTest {
     SimulatedDisk disk = holder.getMachine().getDisk();
     disk.flipRandomBit("segments-0/catalog");
     disk.flipRandomBit("segments-0/catalog-copy");
+    List<String> dataPaths =
+        disk.listFiles().stream()
+            .filter(path -> path.matches("segments-0/.*\\.(log|pack)"))
+            .toList();
+    assertThat(dataPaths).hasSizeGreaterThan(1);
 
     fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
     fixture.runSeconds(20);
@@ -68,7 +73,9 @@ class LastCopyTest {
     fixture.runSeconds(150);
 
     assertThat(disk.listFiles())
-        .anyMatch(path -> path.startsWith(QUARANTINE_PREFIX) && path.endsWith(".pack"));
+        .filteredOn(path -> path.startsWith(QUARANTINE_PREFIX))
+        .map(path -> path.substring(path.indexOf('/') + 1))
+        .containsAll(dataPaths);
     assertThat(isLost(fixture, volume)).isEqualTo(declaredLost);
   }
 

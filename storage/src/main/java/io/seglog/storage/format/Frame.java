@@ -27,6 +27,12 @@ public record Frame(Header header, List<Chunk> chunks, int endPosition) {
    */
   public static final int LARGE_CHUNK_BYTES = 12 << 10;
 
+  /**
+   * Replaces {@link #LARGE_CHUNK_BYTES} while space is low. A hole leaves one block per deleted
+   * chunk, which only a copy of the whole file frees.
+   */
+  public static final int LOW_SPACE_LARGE_CHUNK_BYTES = 32 << 10;
+
   static final int MAGIC = 0x53474c44;
   static final int VERSION = 2;
   static final int HEADER_BYTES = 48;

@@ -37,7 +37,7 @@ public final class DataFile {
   /** The chunks that this process has written to a log file. */
   public int chunkCount;
 
-  /** The bytes of those chunks that reach {@link Frame#LARGE_CHUNK_BYTES}. */
+  /** The bytes of those chunks that count toward a bulk file. */
   public int largeChunkBytes;
 
   /** Whether this log file has large chunks, so that it is not sorted. */

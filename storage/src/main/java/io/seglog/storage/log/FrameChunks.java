@@ -95,11 +95,10 @@ public final class FrameChunks {
   }
 
   /** Returns the bytes of the large chunks, and of those that continue another one. */
-  int countLargeChunkBytes() {
+  int countLargeChunkBytes(int largeChunkBytes) {
     int sizeBytes = 0;
     for (int index = 0; index < chunkCount * CHUNK_FIELD_COUNT; index += CHUNK_FIELD_COUNT) {
-      if (getPayloadBytes(index) >= Frame.LARGE_CHUNK_BYTES
-          || chunkFields[index + IS_CONTINUATION] == 1) {
+      if (getPayloadBytes(index) >= largeChunkBytes || chunkFields[index + IS_CONTINUATION] == 1) {
         sizeBytes += getPayloadBytes(index);
       }
     }

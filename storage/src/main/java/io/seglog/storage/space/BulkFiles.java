@@ -5,7 +5,6 @@ import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
 import io.seglog.storage.context.DiskWorker;
 import io.seglog.storage.context.StoreContext;
-import io.seglog.storage.format.Frame;
 import io.seglog.storage.index.Extent;
 import io.seglog.storage.index.IndexBuilder;
 import io.seglog.storage.inventory.DataFile;
@@ -54,7 +53,7 @@ public final class BulkFiles {
   }
 
   /** Takes a file whose last frame is durable, before its checkpoint is submitted. */
-  public void examineFile(DataFile file) {
+  public void examineFile(DataFile file, int largeChunkBytes) {
     if (file.sizeBytes < context.limits().fileBytes()
         || !file.hasMostlyLargeChunks(file.sizeBytes)) {
       return;
@@ -65,7 +64,7 @@ public final class BulkFiles {
             : null;
     Runnable releasePages = pages == null ? () -> {} : pages::release;
     worker.submitQuery(
-        () -> finishFile(file, pages),
+        () -> finishFile(file, pages, largeChunkBytes),
         tail -> {
           releasePages.run();
           tail.ifPresent(value -> markAsBulkFile(file, value));
@@ -90,20 +89,21 @@ public final class BulkFiles {
   }
 
   /** Writes the supplement and the index. Returns nothing if the file must be sorted. Blocks. */
-  private Optional<Tail> finishFile(DataFile file, @Nullable BatchSource pages) throws IOException {
+  private Optional<Tail> finishFile(DataFile file, @Nullable BatchSource pages, int largeChunkBytes)
+      throws IOException {
     if (hasLargeStaleEnd(file)) {
       return Optional.empty();
     }
     List<Extent> extents = inventory.files.indexes.queryIndex(file, inventory::listLiveExtents);
     List<Extent> smallExtents =
-        extents.stream().filter(extent -> countExcessChunks(extent) > 0).toList();
+        extents.stream().filter(extent -> countExcessChunks(extent, largeChunkBytes) > 0).toList();
     if (DataFile.Usage.fromExtents(smallExtents).sizeBytes()
         > file.sizeBytes / SMALL_EXTENTS_DIVISOR) {
       return Optional.empty();
     }
     List<Extent> copiedExtents =
         smallExtents.stream()
-            .filter(extent -> countExcessChunks(extent) > MAX_EXCESS_CHUNK_COUNT)
+            .filter(extent -> countExcessChunks(extent, largeChunkBytes) > MAX_EXCESS_CHUNK_COUNT)
             .toList();
     if (copiedExtents.isEmpty()) {
       inventory.files.indexes.finishIndex(file, OpenOption.FAIL_IF_FULL);
@@ -123,8 +123,8 @@ public final class BulkFiles {
   }
 
   /** Returns how many more chunks {@code extent} has than large chunks would need. */
-  private static int countExcessChunks(Extent extent) {
-    return extent.chunkCount() - extent.sizeBytes() / Frame.LARGE_CHUNK_BYTES;
+  private static int countExcessChunks(Extent extent, int largeChunkBytes) {
+    return extent.chunkCount() - extent.sizeBytes() / largeChunkBytes;
   }
 
   private Tail writeSupplement(
