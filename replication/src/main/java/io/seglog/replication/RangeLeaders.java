@@ -21,6 +21,8 @@ public interface RangeLeaders {
   void appendBatch(
       RangeId rangeId, BatchView batch, AppendOptions options, AppendListener listener, int tag);
 
+  MoveLog getMoveLog();
+
   /** Gets the range for reading, inline if it is loaded. Opens no segment. */
   void loadRange(RangeId rangeId, Consumer<Result<LeaderRange>> callback);
 

@@ -37,6 +37,7 @@ public final class ClientContext implements AutoCloseable {
             environment,
             Hello.newBuilder()
                 .setDatacenter(config.datacenter())
+                .setAcceptsMoves(true)
                 .setClientKey(environment.random().nextLong())
                 .build(),
             security == null ? network::connect : security.createConnector(network));

@@ -13,7 +13,12 @@ import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import io.seglog.client.common.TopicRoutes;
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicId;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +26,13 @@ import org.jspecify.annotations.Nullable;
 final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   private final List<@Nullable PendingBatch> batchesBySlot = new ArrayList<>();
   private final Set<RangeWriter> blockedRanges = new LinkedHashSet<>();
+  private final Map<TopicId, TopicRoutes> routesByTopicId;
   private int[] freeSlots = new int[4];
   private int freeSlotCount;
 
-  AppendLink(ClientContext context, Endpoint endpoint) {
+  AppendLink(ClientContext context, Endpoint endpoint, Map<TopicId, TopicRoutes> routesByTopicId) {
     super(context, endpoint);
+    this.routesByTopicId = routesByTopicId;
   }
 
   /** Returns whether a batch can be sent. If not, {@code writer} is resumed when one can. */
@@ -60,6 +67,18 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   public void onFailed(int slot, Failure failure) {
     PendingBatch batch = releaseSlot(slot);
     batch.writer.handleFailure(batch, failure);
+  }
+
+  @Override
+  public void onMoved(RangeId rangeId, Route route) {
+    TopicRoutes topic = routesByTopicId.get(rangeId.getTopicId());
+    if (topic != null) {
+      Result<RangeRoute> known = topic.findRoute(rangeId.index());
+      // A lookup may just have found a new topic of the same name.
+      if (known.isSuccess() && known.getValue().getRangeId().equals(rangeId)) {
+        known.getValue().updateRoute(route);
+      }
+    }
   }
 
   @Override

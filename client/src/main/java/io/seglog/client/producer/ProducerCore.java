@@ -9,6 +9,8 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import java.util.ArrayDeque;
+import io.seglog.client.common.TopicRoutes;
+import io.seglog.protocol.TopicId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
@@ -53,11 +55,13 @@ public final class ProducerCore implements AutoCloseable {
     this.budget = budget;
     Environment environment = client.getEnvironment();
     var tracker = new DeliveryTracker(environment, config, budget);
+    var routesByTopicId = new HashMap<TopicId, TopicRoutes>();
     context =
         new ProducerContext(
             client,
             config,
-            new LinkPool<>(endpoint -> new AppendLink(client, endpoint)),
+            new LinkPool<>(endpoint -> new AppendLink(client, endpoint, routesByTopicId)),
+            routesByTopicId,
             tracker,
             new SendScheduler(environment, config, tracker, recordSource),
             new ExpiryMonitor(environment, config, budget, topicsByName::size),
@@ -139,6 +143,7 @@ public final class ProducerCore implements AutoCloseable {
       TopicWriter topic = visits.remove().topic();
       if (topic.countIdleSweeps() >= MAX_IDLE_VISIT_COUNT) {
         topicsByName.remove(topic.topicName);
+        topic.unregisterRoutes();
       } else {
         visits.add(new Visit(topic, sweepCount));
       }

@@ -9,6 +9,7 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import io.seglog.protocol.record.KeyPartitioner;
 import io.seglog.runtime.Cancellable;
+import io.seglog.protocol.TopicId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -105,6 +106,11 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     maxBatchBytes = Math.min(maxBatchBytes, sizeBytes);
     startLookup();
     return maxBatchBytes;
+  }
+
+  /** Ignores further announcements of moved ranges. */
+  void unregisterRoutes() {
+    context.routesByTopicId().remove(TopicId.fromKey(topicId), routes);
   }
 
   void handleDeletedTopic() {
@@ -271,6 +277,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
 
   private void applyTopic(TopicInfo topic) {
     topicId = topic.getTopicId();
+    context.routesByTopicId().put(TopicId.fromKey(topicId), routes);
     shardId = topic.getShardId();
     context.unavailableShards().removeShard(shardId);
     maxBatchBytes = Math.min(context.config().batchBytes(), topic.getConfig().getMaxBatchBytes());
@@ -303,6 +310,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     List<PendingRecord> unsentRecords = new ArrayList<>(unroutedRecords);
     ranges.forEach(range -> range.removeBatches(cause, unsentRecords));
     ranges.clear();
+    unregisterRoutes();
     unsentRecords.sort(Comparator.comparingLong(record -> record.sendIndex));
     unroutedRecords.clear();
     unroutedRecords.addAll(unsentRecords);

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * reply:  tag | u8 0 | i64 baseOffset
  *         tag | u8 1 | i64 baseOffset | Route
  *         tag | u8 2 | Failure
+ *         0   | u8 3 | range id | Route
  * tag:    u24 slot | u8 low bits of the epoch of the producer's route
  * </pre>
  *
@@ -29,6 +30,7 @@ public final class AppendFrames {
   private static final int COMMITTED = 0;
   private static final int COMMITTED_WITH_ROUTE = 1;
   private static final int FAILED = 2;
+  private static final int MOVED = 3;
 
   /** Receives appends. Only the size of {@code batch} has been checked. */
   public interface AppendHandler {
@@ -40,6 +42,9 @@ public final class AppendFrames {
     void onCommitted(int slot, long baseOffset, @Nullable Route route);
 
     void onFailed(int slot, Failure failure);
+
+    /** Receives a hint that answers no append. */
+    void onMoved(RangeId rangeId, Route route);
   }
 
   private AppendFrames() {}
@@ -84,6 +89,12 @@ public final class AppendFrames {
     Frames.writeMessage(frame.writeInt(tag).writeByte(FAILED), failure);
   }
 
+  /** Requires a client whose {@code Hello} has {@code accepts_moves}. */
+  public static void writeMoved(ByteBuf frame, RangeId rangeId, Route route) {
+    rangeId.writeTo(frame.writeInt(0).writeByte(MOVED));
+    Frames.writeMessage(frame, route);
+  }
+
   public static void readReplies(ByteBuf payload, ReplyHandler handler) {
     while (payload.isReadable()) {
       Frames.requireReadable(payload, Integer.BYTES + Byte.BYTES, "reply entry");
@@ -97,6 +108,10 @@ public final class AppendFrames {
           handler.onCommitted(slot, baseOffset, route);
         }
         case FAILED -> handler.onFailed(slot, Frames.readMessage(payload, Failure.parser()));
+        case MOVED -> {
+          Frames.requireReadable(payload, RangeId.SIZE_BYTES, "range id");
+          handler.onMoved(RangeId.readFrom(payload), Frames.readMessage(payload, Route.parser()));
+        }
         default -> throw new MalformedDataException("reply entry kind=" + kind + " is unknown");
       }
     }

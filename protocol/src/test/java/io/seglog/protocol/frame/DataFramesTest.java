@@ -168,6 +168,11 @@ class DataFramesTest {
     }
 
     @Override
+    public void onMoved(RangeId rangeId, Route route) {
+      addEntry("moved", rangeId, route);
+    }
+
+    @Override
     public void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
       addEntry("subscribe", subscriptionId, rangeId, offset);
     }

@@ -15,6 +15,9 @@ import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.protocol.TopicId;
+import io.seglog.replication.RollTarget;
+import io.seglog.server.DataLoop;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -63,6 +66,32 @@ class AppendStallTest {
     assertThat(ledMillis).isBetween(1L, limitMillis);
     assertThat(otherMillis).isLessThanOrEqualTo(100);
     assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  @Test
+  void producerLearnsOfMoveFromRepliesForOtherRanges() {
+    List<Route> routes = updateProducerRoutes();
+    TopicInfo topic = fixture.requireSuccess(done -> fixture.admin.lookupTopic(TOPIC, done));
+    TopicId topicId = TopicId.fromKey(topic.getTopicId());
+    int movedIndex = RANGE_COUNT - 1;
+    Route former = routes.get(movedIndex);
+    SimulatedBroker formerLeader = fixture.cluster.findBroker(former.getLeaderId()).orElseThrow();
+    List<DataLoop> loops = formerLeader.findInstance().orElseThrow().dataLoops();
+    RangeId rangeId = topicId.getRangeId(movedIndex);
+    DataLoop loop = loops.get(rangeId.getLoopIndex(loops.size()));
+    var target = new RollTarget(former.getFollowerIds(0), List.of());
+    loop.getEventLoop().execute(() -> loop.replication().rollRange(rangeId, target));
+    fixture.simulator.runFor(Duration.ofMillis(200));
+    assertThat(lookUpRoutes().get(movedIndex).getLeaderId()).isEqualTo(target.leaderId());
+    IntStream.range(0, movedIndex).forEach(this::sendRecord);
+    fixture.simulator.runFor(Duration.ofMillis(200));
+
+    ClusterFixture.setPaused(List.of(formerLeader), true);
+    stallNanosByRange[movedIndex] = 0;
+    sendRecord(movedIndex);
+    fixture.runSeconds(3);
+
+    assertThat(getStallMillis(index -> index == movedIndex)).isBetween(1L, 100L);
   }
 
   /** A range also stalls if its previous leader is in the rack, or if it has no active segment. */
@@ -212,8 +241,8 @@ class AppendStallTest {
   }
 
   /**
-   * A producer learns of a move only with its next append, and until then depends on the previous
-   * leader too. Returns routes that the producer and the shard agree on.
+   * A producer learns of a move only with its next reply from the previous leader, and until then
+   * depends on that one too. Returns routes that the producer and the shard agree on.
    */
   private List<Route> updateProducerRoutes() {
     List<Route> previousRoutes;
