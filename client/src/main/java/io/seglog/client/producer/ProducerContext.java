@@ -2,9 +2,9 @@ package io.seglog.client.producer;
 
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
-import io.seglog.runtime.Environment;
 import io.seglog.client.common.TopicRoutes;
 import io.seglog.protocol.TopicId;
+import io.seglog.runtime.Environment;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -2,15 +2,15 @@ package io.seglog.client.producer;
 
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.LinkPool;
+import io.seglog.client.common.TopicRoutes;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import java.util.ArrayDeque;
-import io.seglog.client.common.TopicRoutes;
-import io.seglog.protocol.TopicId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.peer.Routes;
 import io.seglog.replication.recovery.SegmentEnd;
 import io.seglog.runtime.Cancellable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeAcquisition {
   private static final int NO_EPOCH = -1;
+
+  /** How long the first requests wait for the shard before they get a former route. */
+  private static final long FORMER_ROUTE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final LeaderContext context;
   private final LedRange range;
@@ -89,6 +93,13 @@ final class RangeAcquisition {
       deferralEndTick = context.getTick() + context.peers().timeouts().getRecoveryDelayTicks();
       if (!deferred) {
         readRange();
+        if (findFormerRoute() != null) {
+          // A pass over all waiting ranges takes a second during a failover.
+          context
+              .peers()
+              .getEventLoop()
+              .schedule(FORMER_ROUTE_DELAY_NANOS, range::redirectToFormerRoute);
+        }
       }
     }
     if (deferred && appendWaits) {

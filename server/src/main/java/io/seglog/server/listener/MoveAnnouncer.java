@@ -7,8 +7,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Selects the moves that concern one producer. It would otherwise learn of each with its next append
- * to that range, and until then stall if the former leader fails.
+ * Selects the moves that concern one producer. It would otherwise learn of each with its next
+ * append to that range, and until then stall if the former leader fails.
  */
 final class MoveAnnouncer {
   private static final int FILTER_BIT_COUNT = 1024;
