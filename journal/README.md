@@ -26,12 +26,14 @@ Each file records one decision or check: the problem, the options with their num
 - [The Helm chart](kubernetes.md)
 - [Threads: loops that share nothing](event-loops.md)
 - [The cost of a record on a broker, and the tail latency at 30,000 records/s](loop-cost.md)
+- [What limits a large broker](large-brokers.md)
 
 ## Storage
 
 - [Storage layout](storage-layout.md)
 - [The store's index, the cleaner and cold reads](storage-index.md)
 - [The store's share of the data path: appends, reads by reference and bulk files](storage-data-path.md)
+- [Kafka's default batches: written once, and read back](bulk-appends.md)
 - [Stalls of the group commit](storage-stalls.md)
 - [Crash and damage testing of the segment store](storage-crash-testing.md)
 - [Bad sectors, and torn writes that reach synced bytes](bad-sectors.md)

@@ -1,0 +1,65 @@
+# Kafka's default batches: written once, and read back
+
+## Problem
+
+[Bulk files](storage-data-path.md#large-batches) began at 32 KiB, so the 16 KiB batches of Kafka's Java producer were still written twice. The reasons were the cost of cold reads, and the space that holes leave.
+
+## Options
+
+`bin/bulk-benchmark` with three brokers, 1.5 GB of 1,000-byte values and 12 partitions, on a busy 32-vCPU AMD EPYC host. The figures are of all brokers, per value byte.
+
+| Design | Bytes written | CPU of the appends, ns | CPU of a cold read, ns | Read threads' samples |
+|---|---|---|---|---|
+| Threshold of 32 KiB | 5.08 after 22 s, and rising | 20.4 | 1.26, 1.31 | 1,140 |
+| 12 KiB; scattered chunks through the page cache | 3.06 | 12.8 | 3.40, 2.74 | 6,660 |
+| **12 KiB; concurrent direct reads** | 3.06 | as above | 2.53, 2.08 | 3,260 |
+
+The last two rows alternated at a load average of 57, with the page cache dropped before each read. The first ran at 39, when the second row's cold read cost 2.24.
+
+A partition's batches are about 190 KB apart in a bulk file, so each is one request. Through the page cache it costs a hint, new pages and a copy. Linux's asynchronous I/O submits up to 21 of them with one call,
+into the buffer that is sent. It reads 1.19 bytes per byte, because of the alignment. Any failure falls back to the earlier path, which alone handles bad sectors.
+io_uring was not tried, because container runtimes block it by default.
+
+**This is a trade-off.** Every byte saves three writes and about 7 ns, and a cold read of it costs up to 1 ns more.
+
+## Low space
+
+A hole leaves one block per deleted chunk, a quarter of a 16 KiB batch, and only a copy of the file frees that. While space is low, the threshold therefore stays at 32 KiB.
+
+`FailingDiskTest` prompted this. With the lower threshold on a nearly full disk, the store became full during a burst of appends instead of between two, and the batches in flight failed with `OUTCOME_UNKNOWN` instead of `DISK_FULL`.
+That answer is true, since a follower closes its link at once when it is full, and a recovery could include its batches. **The window remains** at any threshold under a continuous load. Closing it needs a notice from the follower, so that
+the leader drains the segment first.
+
+## Catch-up reads
+
+A profile of 25 reads from memory, after 40 others, on the busy host:
+
+| Part | ns per byte |
+|---|---|
+| `writev`, in which the kernel allocates, zeroes and copies pages | 0.13 |
+| Finding the batches in the cache, mostly cache misses on their headers | 0.06 |
+| The rest of the loops: requests, responses and wake-ups, partly in code that is not yet optimized | 0.24 |
+| Three idle control loops | 0.17 |
+
+The last two rows depend on the time and on the number of requests, not on the bytes, so one consumer of 700 MB/s overstates them. Nothing was changed here.
+
+## Synchronous producers
+
+With 8 producers on three brokers of the busy host, 55% of the loops' samples are in the kernel, and 30% in two functions that wake or switch threads. Kafka's protocol takes 15%.
+Two thirds of the group commits took 0.25 to 0.5 ms, with three replicas on one device, and an append needs two of them in parallel. So the disk alone uses most of the target of 0.45 ms.
+Not built: a synced write on the loop itself, which saves two of about eight wake-ups, but stops the loop's heartbeats while a disk hangs.
+
+## Producers with tens of thousands of partitions
+
+Three Java producers wrote to 30,000 partitions with Zipf-distributed topics and keys, on 9 or 12 brokers of the busy host. One run per row.
+
+| Records/s | `batch.size` | Acknowledgement p99 per second, at the end of 25 s |
+|---|---|---|
+| 6,000 | 16 KiB | 230 to 330 ms |
+| 45,000 | 16 KiB | 7 to 9 s, with a median of 0.2 s |
+| 45,000 | 64 KiB | 260 to 360 ms |
+
+The sender threads were saturated at both rates. 91 to 95% of their samples are in `RecordAccumulator.ready`, `drain` and `expiredBatches`, which look up every partition in each iteration, and each iteration
+sends one batch per partition. Only the hottest partitions fall behind, and larger batches end that.
+
+**A wrong guess:** that leader hints were the cause, as on 0.1. Responses and metadata take under 10% of the samples. A gateway would not help, because the client would scan as many partitions, and send one request per iteration instead of one per broker.
