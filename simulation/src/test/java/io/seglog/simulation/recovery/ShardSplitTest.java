@@ -1,5 +1,9 @@
 package io.seglog.simulation.recovery;
 
+import io.seglog.server.BrokerSettings;
+import java.util.function.Supplier;
+import io.seglog.protocol.message.UsageReport;
+
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -174,6 +178,36 @@ class ShardSplitTest {
 
     assertThat(listShards(fixture)).hasSizeBetween(4, 5);
     assertThat(fixture.listTopics()).hasSize(90);
+  }
+
+  @Test
+  void splitsByItselfWhenClusterOutgrowsShardCount() {
+    var fixture = new RecoveryFixture(11, 3, Settings.DEFAULTS.withValue(HostingSettings.SPLIT_INTERVAL, "100ms").withValue(BrokerSettings.DATA_LOOP_COUNT, 1));
+    IntStream.range(3, 135).forEach(_ -> fixture.cluster.addBroker());
+    fixture.runSeconds(4);
+    assertThat(listShards(fixture)).hasSize(1);
+
+    fixture.cluster.addBroker();
+
+    fixture.simulator.runUntil(() -> fixture.cluster.getShardMap().listShards().size() > 2, TIMEOUT);
+  }
+
+  @Test
+  void reportsSameUsageOrMissingShardDuringSplit() {
+    var fixture = new RecoveryFixture(12, 5);
+    createWrittenTopics(fixture);
+    fixture.runSeconds(2);
+    Supplier<UsageReport> usage = () -> fixture.requireSuccess(callback -> fixture.admin.getUsage("", 1, callback));
+    long expectedBytes = usage.get().getTotal().getStoredBytes();
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(3));
+
+    for (int round = 0; round < 8; round++) {
+      fixture.admin.splitShard(listShards(fixture).get(round / 2), _ -> {});
+      fixture.simulator.runFor(Duration.ofMillis(3L * round));
+      assertThat(usage.get()).matches(report -> report.getMissingShardIdsCount() > 0 || report.getTotal().getStoredBytes() == expectedBytes);
+      fixture.runSeconds(2);
+      assertThat(usage.get().getTotal().getStoredBytes()).isEqualTo(expectedBytes);
+    }
   }
 
   @Test
