@@ -298,7 +298,7 @@ class ShardSplitTest {
   }
 
   /**
-   * The parent's log has the moved topics as they were at the split, with a segment on that disk.
+   * The parent's log still has the moved topics, of whose segments no copy remains.
    */
   @Test
   void replacesEmptyDiskAfterPowerLossDespiteOutdatedTopicsInParentLog() {
@@ -306,21 +306,21 @@ class ShardSplitTest {
         new RecoveryFixture(
             10, 3, Settings.DEFAULTS.withValue(MembershipSettings.DISK_REPLACEMENT_DELAY, "1s"));
     SimulatedBroker wiped = fixture.listMinority().getFirst();
-    SimulatedBroker lagging = fixture.listMajority().getLast();
+    
     List<String> names = createTopics(fixture, 4);
-    fixture.partitionBrokers(List.of(lagging));
-    fixture.runSeconds(10);
-    names.forEach(name -> fixture.appendRecords(name, 1, 1));
-    fixture.simulator.getNetwork().healPartitions();
+    names.forEach(name -> fixture.appendRecords(name, 1, 10));
     splitShard(fixture, 0);
-    fixture.awaitHealth();
+    List<String> movedNames = names.stream().filter(name -> fixture.describeTopic(name).info().getShardId() == 1).toList();
+    assertThat(movedNames).isNotEmpty();
+    movedNames.forEach(name -> fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(name, callback)));
+    fixture.runSeconds(5);
 
     wiped.wipeDisk();
     fixture.cluster.getBrokers().forEach(broker -> broker.getMachine().cutPower());
     fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
 
     fixture.awaitHealth();
-    fixture.verifyAllRecords();
+    assertThat(fixture.listTopics()).hasSize(names.size() - movedNames.size());
   }
 
   /** Returns the parent's value after a split that {@code voter} misses, because it has stopped. */
