@@ -25,6 +25,12 @@ None of the rejected designs was built. The model has 8 mutations and runs in un
 Of the first 200 simulator seeds, one hung. After a lost disk and a power loss, the automatic disk replacement replays each voter's log to see whether a segment needs that disk. The replay skips configuration
 entries, so the parent still had its moved topics as they were at the split, with a segment whose copies had long been replaced. The request now names each shard's interval.
 
+Of the next 700, two failed. A voter lost its power before it applied the split, and two of the other four were destroyed. After its restart, a vote request started an empty replica of the child, which counted as
+incomplete, so `declare-lost` refused the second exclusion as the child's last chance of a quorum. That exclusion would have let the parent resume, and the voter found the child. A vote request now starts no replica while the split is expected.
+The model has neither lost disks nor that guard.
+
+With the check after the ReadIndex removed, 11 of the 24 seeds of `ShardSplitFaultTest` fail. The released client of 0.3 listed 8,000 topics 883 times during ten splits, each time with every topic once.
+
 ## Where the time goes
 
 CPU time in ms of one voter, three warm repetitions on a shared host. Capturing, removing and decoding run on the control loop.

@@ -45,7 +45,8 @@ public final class MetadataSettings {
           "metadata.split.bytes",
           "32MiB",
           "1KiB",
-          "Memory for topics, segments, producer state and groups beyond which a shard splits." + " The default is lowered to a sixteenth of the heap.");
+          "Memory for topics, segments, producer state and groups beyond which a shard splits."
+              + " The default is lowered to a sixteenth of the heap.");
   public static final Setting<Long> SHARD_MAX_OFFSET_BYTES =
       Setting.ofBytes(
           "metadata.shard.max.offset.bytes",

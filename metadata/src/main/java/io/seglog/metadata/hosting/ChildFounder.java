@@ -1,7 +1,9 @@
 package io.seglog.metadata.hosting;
 
+import io.seglog.membership.ShardMap;
 import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
 import io.seglog.metadata.hosting.store.RaftStore;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.raft.Configurations;
 import io.seglog.raft.RaftSnapshot;
@@ -26,6 +28,25 @@ final class ChildFounder {
   /** Returns whether the first snapshot of a child is being encoded. */
   boolean isFounding(int shardId) {
     return pendingShardIds.contains(shardId);
+  }
+
+  /**
+   * Returns whether the local replica of the parent has yet to apply the split. An empty replica
+   * would meanwhile count as a lost voter, and make a {@code declare-lost} look unsafe.
+   */
+  boolean expectsSplit(int shardId) {
+    ShardMap shardMap = replicas.getContext().shardMap();
+    ShardInfo child = shardMap.findShard(shardId);
+    if (child == null) {
+      // The shard map has every initial shard, and gossip will add this one.
+      return !shardMap.listShards().isEmpty();
+    }
+    ShardReplica<?> parent =
+        child.getNeedsParent() ? replicas.findReplica(child.getParentShardId()) : null;
+    return parent != null
+        && parent.findStopReason() == null
+        && parent.getNode().getLastIndex() > 0
+        && parent.getShardInfo().getIntervalEpoch() < child.getIntervalEpoch();
   }
 
   /**

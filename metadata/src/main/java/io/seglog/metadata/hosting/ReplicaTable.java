@@ -358,6 +358,7 @@ final class ReplicaTable implements RaftStore.Owner {
     int shardId = message.getShardId();
     return message.getRaft().hasAppendRequest()
         || (message.getRaft().hasVoteRequest()
+            && !context.childFounder().expectsSplit(shardId)
             && (tombstonesByShard.containsKey(shardId)
                 || message.getRaft().getVoteRequest().getLastPosition().getIndex() > 1
                 || context.shardMap().findShard(shardId) != null));

@@ -1,9 +1,5 @@
 package io.seglog.simulation.recovery;
 
-import io.seglog.server.BrokerSettings;
-import java.util.function.Supplier;
-import io.seglog.protocol.message.UsageReport;
-
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,8 +16,10 @@ import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
+import io.seglog.protocol.message.UsageReport;
 import io.seglog.runtime.config.Settings;
 import io.seglog.server.Broker;
+import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -29,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -182,14 +181,21 @@ class ShardSplitTest {
 
   @Test
   void splitsByItselfWhenClusterOutgrowsShardCount() {
-    var fixture = new RecoveryFixture(11, 3, Settings.DEFAULTS.withValue(HostingSettings.SPLIT_INTERVAL, "100ms").withValue(BrokerSettings.DATA_LOOP_COUNT, 1));
+    var fixture =
+        new RecoveryFixture(
+            11,
+            3,
+            Settings.DEFAULTS
+                .withValue(HostingSettings.SPLIT_INTERVAL, "100ms")
+                .withValue(BrokerSettings.DATA_LOOP_COUNT, 1));
     IntStream.range(3, 135).forEach(_ -> fixture.cluster.addBroker());
     fixture.runSeconds(4);
     assertThat(listShards(fixture)).hasSize(1);
 
     fixture.cluster.addBroker();
 
-    fixture.simulator.runUntil(() -> fixture.cluster.getShardMap().listShards().size() > 2, TIMEOUT);
+    fixture.simulator.runUntil(
+        () -> fixture.cluster.getShardMap().listShards().size() > 2, TIMEOUT);
   }
 
   @Test
@@ -197,14 +203,18 @@ class ShardSplitTest {
     var fixture = new RecoveryFixture(12, 5);
     createWrittenTopics(fixture);
     fixture.runSeconds(2);
-    Supplier<UsageReport> usage = () -> fixture.requireSuccess(callback -> fixture.admin.getUsage("", 1, callback));
+    Supplier<UsageReport> usage =
+        () -> fixture.requireSuccess(callback -> fixture.admin.getUsage("", 1, callback));
     long expectedBytes = usage.get().getTotal().getStoredBytes();
     fixture.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(3));
 
     for (int round = 0; round < 8; round++) {
       fixture.admin.splitShard(listShards(fixture).get(round / 2), _ -> {});
       fixture.simulator.runFor(Duration.ofMillis(3L * round));
-      assertThat(usage.get()).matches(report -> report.getMissingShardIdsCount() > 0 || report.getTotal().getStoredBytes() == expectedBytes);
+      assertThat(usage.get())
+          .matches(report ->
+              report.getMissingShardIdsCount() > 0
+                  || report.getTotal().getStoredBytes() == expectedBytes);
       fixture.runSeconds(2);
       assertThat(usage.get().getTotal().getStoredBytes()).isEqualTo(expectedBytes);
     }
@@ -297,22 +307,24 @@ class ShardSplitTest {
     verifyTopics(fixture, names);
   }
 
-  /**
-   * The parent's log still has the moved topics, of whose segments no copy remains.
-   */
+  /** The parent's log still has the moved topics, of whose segments no copy remains. */
   @Test
   void replacesEmptyDiskAfterPowerLossDespiteOutdatedTopicsInParentLog() {
     var fixture =
         new RecoveryFixture(
             10, 3, Settings.DEFAULTS.withValue(MembershipSettings.DISK_REPLACEMENT_DELAY, "1s"));
     SimulatedBroker wiped = fixture.listMinority().getFirst();
-    
+
     List<String> names = createTopics(fixture, 4);
     names.forEach(name -> fixture.appendRecords(name, 1, 10));
     splitShard(fixture, 0);
-    List<String> movedNames = names.stream().filter(name -> fixture.describeTopic(name).info().getShardId() == 1).toList();
+    List<String> movedNames =
+        names.stream()
+            .filter(name -> fixture.describeTopic(name).info().getShardId() == 1)
+            .toList();
     assertThat(movedNames).isNotEmpty();
-    movedNames.forEach(name -> fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(name, callback)));
+    movedNames.forEach(name ->
+        fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(name, callback)));
     fixture.runSeconds(5);
 
     wiped.wipeDisk();
@@ -321,6 +333,27 @@ class ShardSplitTest {
 
     fixture.awaitHealth();
     assertThat(fixture.listTopics()).hasSize(names.size() - movedNames.size());
+  }
+
+  /** The voter that has missed the split is needed for the quorums of both halves. */
+  @Test
+  void resumesAfterTwoOfFiveVotersAreLostDuringSplit() {
+    var fixture = new RecoveryFixture(13, 7);
+    List<String> names = createTopics(fixture, 8);
+    List<SimulatedBroker> voters = fixture.listVoters();
+    splitWithout(fixture, voters.getLast());
+    List<SimulatedBroker> lostVoters = voters.subList(0, 2);
+    lostVoters.forEach(fixture.cluster::removeBroker);
+    voters.getLast().startIfStopped();
+    fixture.runSeconds(20);
+
+    for (SimulatedBroker voter : lostVoters) {
+      assertThat(fixture.declareLost(voter, /* acceptsShardLoss= */ false))
+          .matches(Result::isSuccess);
+    }
+
+    fixture.runSeconds(10);
+    assertThat(fixture.listTopics()).hasSameSizeAs(names);
   }
 
   /** Returns the parent's value after a split that {@code voter} misses, because it has stopped. */
