@@ -27,7 +27,8 @@ public final class ReplicationSettings {
           "1500us",
           "0us",
           "Longest pause between a data loop's polls of its sockets while the host has spare CPU"
-              + " time. An append waits for about two. The launcher raises it for small nodes.");
+              + " time. An append waits for about two. The launcher raises it for small nodes,"
+              + " which then also pause for few unanswered batches if they wait for a CPU.");
 
   public static final Setting<Long> BUFFER_BYTES =
       Setting.ofBytes(

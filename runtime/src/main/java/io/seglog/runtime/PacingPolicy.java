@@ -42,6 +42,15 @@ public final class PacingPolicy {
   private static final int FULL_CONCURRENCY = 40;
   private static final long CONCURRENCY_WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /**
+   * A limit above this one is that of a loop that shares its core. A few hundred unbatched records
+   * per second then use up its share, so its pauses also rise between the next two contentions.
+   */
+  private static final long DEFAULT_ROUND_LIMIT_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
+
+  private static final double MIN_SHARED_CONTENTION = 0.1;
+  private static final double FULL_SHARED_CONTENTION = 0.3;
+
   private static final int AVERAGED_APPEND_COUNT = 64;
   private static final long APPEND_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -116,7 +125,7 @@ public final class PacingPolicy {
         (double) (Math.max(concurrency, previousConcurrency) - MIN_CONCURRENCY)
             / (FULL_CONCURRENCY - MIN_CONCURRENCY);
     return (2 * deferrableShare - 1)
-        * Math.clamp(concurrencyFactor, 0, 1)
+        * Math.clamp(Math.max(concurrencyFactor, computeSharedCoreFactor()), 0, 1)
         * Math.min(getReadScale(), MAX_APPEND_SCALE);
   }
 
@@ -146,6 +155,13 @@ public final class PacingPolicy {
             * (1 - (double) roundBytes / FULL_ROUND_BYTES);
     long delayNanos = roundStartNanos + (long) roundNanos - nanoTime.getAsLong();
     return delayNanos < MIN_DELAY_NANOS ? 0 : delayNanos;
+  }
+
+  private double computeSharedCoreFactor() {
+    return roundLimitNanos <= DEFAULT_ROUND_LIMIT_NANOS
+        ? 0
+        : (loadSource.get().getContention() - MIN_SHARED_CONTENTION)
+            / (FULL_SHARED_CONTENTION - MIN_SHARED_CONTENTION);
   }
 
   private double computeMaxRoundNanos() {

@@ -60,6 +60,19 @@ class PacingPolicyTest {
   }
 
   @Test
+  void pausesForFewUnansweredBatchesOnlyOnContendedSharedCore() {
+    policy.setFrameIntervalNanos(5000 * MICROSECOND_NANOS);
+    recordWindow(2);
+    recordWindow(2);
+    load = new LoopLoad(0.15, 0.15);
+    assertThat(measureRoundMicros(100)).isZero();
+    policy.setRoundLimitNanos(10_000 * MICROSECOND_NANOS);
+    assertThat(measureRoundMicros(100)).isBetween(9990L, 10_000L);
+    load = new LoopLoad(0.15, 0.01);
+    assertThat(measureRoundMicros(100)).isZero();
+  }
+
+  @Test
   void hasNoRoundOnAlmostIdleLoop() {
     load = new LoopLoad(0.03, 0);
     assertThat(measureRoundMicros(100)).isZero();
