@@ -57,6 +57,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Late changes](late-changes.md)
 - [The cost of the control loop](control-loop.md)
 - [Membership](membership.md)
+- [Costs that grew with the cluster, and a simulation of 4,000 brokers](cluster-size-costs.md)
 - [An identity for each initialization](initialization-identity.md)
 - [No clusters with brokers of two releases](no-mixed-clusters.md)
 - [Answers from incomplete membership knowledge](unknown-directories.md)

@@ -130,7 +130,7 @@ starts 8 or more brokers, the launcher spends about 15 s on a training run for a
 
 These figures are **calculated**, not measured. The design point is 4,000 brokers of 32 cores, 512 shards, 5 million ranges and
 a peak of 560 million records/s. A record takes 600 bytes, and is stored and read three times. A rack loss at
-that size is also [simulated](../docs/internals/simulation.md#rack-loss-at-the-design-point).
+that size is also [simulated](../docs/internals/simulation.md#the-design-point).
 
 | Resource | Calculation | Result |
 |---|---|---|
