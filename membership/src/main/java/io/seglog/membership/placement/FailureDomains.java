@@ -36,20 +36,28 @@ public final class FailureDomains {
     LEADER_AND_FOLLOWER
   }
 
+  private record Level(String prefix, Function<BrokerInfo, String> label) {}
+
   private final Map<Integer, String> domainsByBrokerId = new HashMap<>();
-  private final Map<String, Long> brokerCountsByDomain;
+  private final Map<String, Long> brokerCountsByDomain = new TreeMap<>();
 
   FailureDomains(List<BrokerInfo> brokers) {
-    Function<BrokerInfo, String> domainFunction =
-        Stream.<Function<BrokerInfo, String>>of(
-                broker -> "data center " + broker.getDatacenter(),
-                broker -> "rack " + broker.getDatacenter() + "/" + broker.getRack())
-            .filter(level -> brokers.stream().map(level).distinct().count() >= MIN_DOMAIN_COUNT)
+    Level level =
+        Stream.of(
+                new Level("data center ", BrokerInfo::getDatacenter),
+                new Level("rack ", broker -> broker.getDatacenter() + "/" + broker.getRack()))
+            .filter(candidate ->
+                brokers.stream().map(candidate.label()).distinct().limit(MIN_DOMAIN_COUNT).count()
+                    == MIN_DOMAIN_COUNT)
             .findFirst()
-            .orElse(broker -> "broker " + broker.getBrokerId());
-    brokers.forEach(broker ->
-        domainsByBrokerId.put(broker.getBrokerId(), domainFunction.apply(broker).intern()));
-    brokerCountsByDomain = countByDomain(domainsByBrokerId.keySet());
+            .orElse(new Level("broker ", broker -> String.valueOf(broker.getBrokerId())));
+    brokers.stream()
+        .collect(Collectors.groupingBy(level.label()))
+        .forEach((label, members) -> {
+          String domain = level.prefix() + label;
+          brokerCountsByDomain.put(domain, (long) members.size());
+          members.forEach(broker -> domainsByBrokerId.put(broker.getBrokerId(), domain));
+        });
   }
 
   /** Returns the domains of the members that are not lost. */

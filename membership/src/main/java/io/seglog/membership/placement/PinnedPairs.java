@@ -1,7 +1,5 @@
 package io.seglog.membership.placement;
 
-import static java.util.stream.Collectors.toSet;
-
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.placement.FailureDomains.Colocation;
@@ -11,7 +9,6 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -77,8 +74,7 @@ final class PinnedPairs {
    */
   private Optional<FollowerPair> findPairWithAddedBroker(
       long pairIndex, List<BrokerInfo> initialBrokers, Topology topology) {
-    Set<Integer> initialIds = initialBrokers.stream().map(BrokerInfo::getBrokerId).collect(toSet());
-    Predicate<BrokerInfo> isAdded = broker -> !initialIds.contains(broker.getBrokerId());
+    Predicate<BrokerInfo> isAdded = broker -> !Topology.containsBroker(initialBrokers, broker);
     BiPredicate<BrokerInfo, BrokerInfo> hasFollower =
         (leader, follower) ->
             topology

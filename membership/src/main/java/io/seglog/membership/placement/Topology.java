@@ -71,7 +71,7 @@ final class Topology {
   /** Returns the members that are not lost. */
   static List<BrokerInfo> listBrokers(Membership membership) {
     return membership.listMembers().stream()
-        .filter(member -> !membership.isLost(member.identity()))
+        .filter(member -> !member.isDead() || !membership.isLost(member.identity()))
         .map(Member::info)
         .toList();
   }
@@ -129,6 +129,11 @@ final class Topology {
 
   private boolean hasAtMost(int valueCount, Function<BrokerInfo, String> attribute) {
     return brokers.stream().map(attribute).distinct().limit(valueCount + 1L).count() <= valueCount;
+  }
+
+  /** {@code brokers} is a result of {@link #getBrokers}. */
+  static boolean containsBroker(List<BrokerInfo> brokers, BrokerInfo broker) {
+    return Collections.binarySearch(brokers, broker, RING_ORDER) >= 0;
   }
 
   private static int findRank(List<BrokerInfo> ring, BrokerInfo broker) {

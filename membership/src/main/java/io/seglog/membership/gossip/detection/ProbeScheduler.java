@@ -4,6 +4,7 @@ import io.seglog.membership.Member;
 import io.seglog.membership.Placement;
 import io.seglog.membership.gossip.table.BrokerIdSet;
 import io.seglog.membership.gossip.table.MemberTable;
+import io.seglog.membership.gossip.table.PlacementVersion;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -32,11 +33,12 @@ public final class ProbeScheduler {
   private final int localId;
   private final MemberTable table;
   private final Placement placement;
+  private final PlacementVersion placementVersion;
   private final FailureDetector detector;
   private final RandomGenerator random;
   private final List<Member> remainingPeers = new ArrayList<>();
   private Set<Integer> knownPeerIds = Set.of();
-  private int knownTableSize;
+  private long knownPlacementVersion;
   private long tickCount;
   private boolean successorOverdue;
 
@@ -44,11 +46,13 @@ public final class ProbeScheduler {
       int localId,
       MemberTable table,
       Placement placement,
+      PlacementVersion placementVersion,
       FailureDetector detector,
       RandomGenerator random) {
     this.localId = localId;
     this.table = table;
     this.placement = placement;
+    this.placementVersion = placementVersion;
     this.detector = detector;
     this.random = random;
   }
@@ -68,7 +72,8 @@ public final class ProbeScheduler {
     if (idle ? tickCount % IDLE_PEER_INTERVAL_TICKS == 0 : tickCount % 2 == 1) {
       probeNextPeer();
     }
-    if (tickCount % NEW_PEER_INTERVAL_TICKS == 0 && table.getSize() != knownTableSize) {
+    if (tickCount % NEW_PEER_INTERVAL_TICKS == 0
+        && placementVersion.getVersion() != knownPlacementVersion) {
       pingNewPeers();
     }
     if (tickCount % RECONNECT_INTERVAL_TICKS == 0) {
@@ -78,7 +83,7 @@ public final class ProbeScheduler {
 
   /** Only a direct exchange carries a current load, which balancing needs from each peer. */
   private void pingNewPeers() {
-    knownTableSize = table.getSize();
+    knownPlacementVersion = placementVersion.getVersion();
     var peerIds = new HashSet<Integer>();
     for (Member peer : placement.listPeers()) {
       peerIds.add(peer.getBrokerId());

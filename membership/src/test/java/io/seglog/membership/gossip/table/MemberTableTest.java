@@ -10,11 +10,13 @@ import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.runtime.simulated.Simulator;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -62,6 +64,27 @@ class MemberTableTest {
       assertThat(table.getLiveCount())
           .isEqualTo(Collections.frequency(expected.values(), Liveness.ALIVE));
     }
+  }
+
+  @Test
+  void admitsNewMembersToPlacementInBatchesOnlyInLargeTable() {
+    var version = new PlacementVersion(table);
+    var versions = new HashSet<Long>();
+    for (int brokerId = 1; brokerId < 4000; brokerId++) {
+      table.putRecord(createRecord(brokerId).build());
+      assertThat(versions.add(version.getVersion()) || brokerId >= 500).isTrue();
+    }
+    assertThat(versions).hasSizeLessThan(530);
+
+    long previousVersion = version.getVersion();
+    table.putRecord(createRecord(4000).build());
+    assertThat(version.getVersion()).isEqualTo(previousVersion);
+    IntStream.range(0, 8).forEach(_ -> version.handleTick());
+    assertThat(version.getVersion()).isEqualTo(table.getTopologyVersion());
+
+    table.addLostStorage(
+        MemberTable.createLostStorage(createRecord(1).getIdentity(), /* removed= */ false));
+    assertThat(version.getVersion()).isEqualTo(table.getTopologyVersion());
   }
 
   private static MemberRecord.Builder createRecord(int brokerId) {
