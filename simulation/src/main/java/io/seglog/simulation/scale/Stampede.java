@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,8 @@ import java.util.stream.Stream;
 final class Stampede {
   private static final Duration LOOKUP_INTERVAL = Duration.ofMillis(10);
   private static final int LOOKUP_COUNT = 200;
+
+  private record Target(String hotTopicName, String otherTopicName, List<Integer> brokerIds) {}
 
   private final LargeCluster cluster;
   private final Simulator simulator;
@@ -39,25 +42,16 @@ final class Stampede {
 
   void runPhase() {
     cluster.startPhase("before the stampede");
-    TopicInfo hotTopic = createHotTopic();
-    ShardInfo shard = findShard(hotTopic.getName());
-    String otherName =
-        Stream.iterate(0, index -> index + 1)
-            .map(index -> "cold-" + index)
-            .filter(name -> findShard(name).getShardId() == shard.getShardId())
-            .findFirst()
-            .orElseThrow();
-    simulator.<TopicInfo>awaitResult(done -> observer.createTopic(otherName, 1, done));
-    refreshClients(hotTopic.getName());
-    cluster.waitUntil("every client has appended", () -> isComplete(1));
-    TopicInfo current =
-        simulator.awaitResult(done -> observer.lookUpTopic(hotTopic.getName(), done));
+    Target target;
+    do {
+      target = prepareTarget();
+    } while (!toleratesLoss(target.brokerIds()));
+    String otherName = target.otherTopicName();
 
     cluster.startPhase("stampede");
     cluster.reportFigure("clients", clients.size());
-    List.of(current.getRoutes(0).getLeaderId(), shard.getLeaderId())
-        .forEach(brokerId -> cluster.getBrokers().get(brokerId).getMachine().cutPower());
-    refreshClients(hotTopic.getName());
+    target.brokerIds().forEach(id -> cluster.getBrokers().get(id).getMachine().cutPower());
+    refreshClients(target.hotTopicName());
     observer.lookUpTopic(otherName, _ -> scheduleLookups(otherName));
     cluster.waitUntil(
         Map.of(
@@ -70,19 +64,43 @@ final class Stampede {
     cluster.reportCounters("shard_reads", "coalesced_lookups");
   }
 
-  /** A segment that loses its leader and a follower would wait for one of them. */
-  private TopicInfo createHotTopic() {
-    while (true) {
-      String name = "hot-" + topicCount++;
+  /** Creates a hot topic and another one in its shard, and gives every client the hot route. */
+  private Target prepareTarget() {
+    String hotName = "hot-" + topicCount++;
+    int shardId = findShard(hotName).getShardId();
+    String otherName =
+        Stream.iterate(0, index -> index + 1)
+            .map(index -> hotName + "-neighbor-" + index)
+            .filter(name -> findShard(name).getShardId() == shardId)
+            .findFirst()
+            .orElseThrow();
+    for (String name : List.of(hotName, otherName)) {
       simulator.<TopicInfo>awaitResult(done -> observer.createTopic(name, 1, done));
-      simulator.<Long>awaitResult(
-          done -> observer.appendRecord(new TopicRange(name, 0), 1, done::accept));
-      TopicInfo topic = simulator.awaitResult(done -> observer.lookUpTopic(name, done));
-      if (!topic.getRoutes(0).getFollowerIdsList().contains(findShard(name).getLeaderId())) {
-        offsets.set(0);
-        return topic;
-      }
     }
+    offsets.clear();
+    refreshClients(hotName);
+    cluster.waitUntil("every client has appended", () -> isComplete(1));
+    TopicInfo topic = simulator.awaitResult(done -> observer.lookUpTopic(hotName, done));
+    return new Target(
+        hotName,
+        otherName,
+        Stream.of(topic.getRoutes(0).getLeaderId(), findShard(hotName).getLeaderId())
+            .distinct()
+            .toList());
+  }
+
+  /** A segment that loses two replicas, or a shard that loses three voters, must wait for one. */
+  private boolean toleratesLoss(List<Integer> brokerIds) {
+    Predicate<Integer> isDown =
+        id -> brokerIds.contains(id) || !cluster.getBrokers().get(id).isReady();
+    return LargeCluster.streamActiveRoutes(cluster.getBrokers())
+            .noneMatch(route ->
+                isDown.test(route.getLeaderId())
+                    && route.getFollowerIdsList().stream().anyMatch(isDown))
+        && cluster.getShardMap().listShards().stream()
+            .allMatch(shard ->
+                2 * shard.getVoterIdsList().stream().filter(isDown).count()
+                    < shard.getVoterIdsCount());
   }
 
   private ShardInfo findShard(String topicName) {
@@ -107,7 +125,7 @@ final class Stampede {
 
   /** Returns whether all lookups are answered, and the acknowledged offsets have no gap. */
   private boolean isComplete(int appendsPerClient) {
-    return pendingLookupCount == 0 && offsets.nextClearBit(0) > appendsPerClient * clients.size();
+    return pendingLookupCount == 0 && offsets.nextClearBit(0) >= appendsPerClient * clients.size();
   }
 
   private void scheduleLookups(String topicName) {
