@@ -26,7 +26,9 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   private static final long SMALL_NODE_MEMORY_BYTES = 256 * MIB;
   private static final List<String> SMALL_NODE_OPTIONS =
       List.of(
-          "-XX:TieredStopAtLevel=1",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
+          "-XX:MaxInlineLevel=9",
           "-Dio.netty.buffer.checkAccessible=false",
           "-Xmn8m",
           "-XX:MinHeapFreeRatio=10",
