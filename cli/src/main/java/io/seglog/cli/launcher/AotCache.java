@@ -94,20 +94,13 @@ final class AotCache {
             0,
             TRAINING_MEMORY_BYTES,
             Map.of(),
-            List.of(
-                "-XX:AOTCacheOutput=" + cluster.getDirectory().resolve("%p.aot"),
-                "-XX:ActiveProcessorCount=1",
-                "-XX:Tier4InvocationThreshold=2000",
-                "-XX:Tier4MinInvocationThreshold=300",
-                "-XX:Tier4CompileThreshold=4000",
-                "-XX:Tier4LoadFeedback=10000",
-                "-XX:TieredCompileTaskTimeout=60000"),
+            List.of("-XX:AOTCacheOutput=" + cluster.getDirectory().resolve("%p.aot")),
             null);
     ClusterState state = cluster.startCluster(TRAINING_BROKER_COUNT, options);
     runKafkaTraining(state);
     try (var driver = new NativeDriver(ClientConfig.of(state.bootstrap()));
         LoadGenerator generator = startGenerator(driver, "training-")) {
-      generator.runPhase(Phase.createOpenLoop("training", Duration.ofSeconds(8), 2000), _ -> {});
+      generator.runPhase(TRAINING_PHASE, _ -> {});
       cluster.stopBrokers(List.of(1), Duration.ZERO);
       generator.runPhase(TRAINING_PHASE, _ -> {});
       generator.rereadTopics();

@@ -26,9 +26,7 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
   private static final long SMALL_NODE_MEMORY_BYTES = 256 * MIB;
   private static final List<String> SMALL_NODE_OPTIONS =
       List.of(
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=1000",
-          "-XX:MaxInlineLevel=9",
+          "-XX:TieredStopAtLevel=1",
           "-Dio.netty.buffer.checkAccessible=false",
           "-Xmn8m",
           "-XX:MinHeapFreeRatio=10",
