@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when each sender may send its next request. Links and logs are first in, first out, so a
  * light tenant is fast only if they are short. While the loop is congested and shares a broker with
- * another tenant, each tenant and each connection may therefore have only one window in flight, and
+ * a light tenant, each tenant and each connection may therefore have only one window in flight, and
  * the rest of a flood waits in its own sockets. No batch is held, refused or reordered here.
  *
  * <p>The <em>cost</em> of a request is its bytes, plus an equivalent for its CPU time.
@@ -138,7 +138,7 @@ public final class AppendScheduler {
     String principalName = sender.getPrincipalName();
     String tenantName = principalName == null ? topicPrefix : principalName;
     if (!tenantName.isEmpty()) {
-      sharing.recordAppend(tenantName);
+      sharing.recordAppend(tenantName, sizeBytes + BATCH_COST);
     }
     if (window != null) {
       chargeBatch(sender, tenantName, sizeBytes + BATCH_COST);
@@ -210,6 +210,7 @@ public final class AppendScheduler {
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
     if (window == null) {
       if (isCongested && sharing.isShared()) {
+        pauseCounts.removeIdleSeries();
         window = new WindowController(clock, maxWindowCost);
         lastWaitNanos = nowNanos;
       }

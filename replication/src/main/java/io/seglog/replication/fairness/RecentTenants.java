@@ -3,19 +3,19 @@ package io.seglog.replication.fairness;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Whether no tenant, one or several have appended recently. Such a <em>summary</em> is an int:
- * {@link #NONE}, the odd key of one tenant, or {@link #SEVERAL}. Thread-safe.
+ * Whether no light tenant, one or several have appended recently. Such a <em>summary</em> is an
+ * int: {@link #NONE}, the key of one tenant, or {@link #SEVERAL}. Thread-safe.
  */
 public final class RecentTenants {
   public static final int NONE = 0;
-  static final int SEVERAL = 2;
+  static final int SEVERAL = 4;
 
-  /** Stands for {@link #SEVERAL} in the report of a broker whose own appends are congested. */
-  static final int CONGESTED = 4;
+  /** Added to the summary of a broker whose own appends are congested. */
+  static final int CONGESTED_BIT = 2;
 
   private static final long CONGESTION_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private int lastSummary = NONE;
   private long lastNanos;
@@ -25,7 +25,7 @@ public final class RecentTenants {
   private long congestionNanos;
 
   static int computeKey(String tenantName) {
-    return 2 * tenantName.hashCode() + 1;
+    return 4 * tenantName.hashCode() + 1;
   }
 
   static int mergeSummaries(int first, int second) {
@@ -44,7 +44,7 @@ public final class RecentTenants {
     return wasCongested && nowNanos - congestionNanos < CONGESTION_LIFETIME_NANOS;
   }
 
-  /** Records {@code summary}, and returns that of the last ten seconds. */
+  /** Records {@code summary}, and returns that of the last two seconds. */
   synchronized int addSummary(int summary, long nowNanos) {
     if (summary != NONE) {
       if (lastSummary != NONE && lastSummary != summary) {

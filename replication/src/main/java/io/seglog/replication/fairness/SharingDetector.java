@@ -1,35 +1,35 @@
 package io.seglog.replication.fairness;
 
+import static io.seglog.replication.fairness.RecentTenants.CONGESTED_BIT;
 import static io.seglog.replication.fairness.RecentTenants.NONE;
 import static io.seglog.replication.fairness.RecentTenants.mergeSummaries;
 
 /**
- * Detects whether the appends that one loop leads share a broker with those of another tenant, and
- * whether such a broker is congested. That tenant may be led anywhere, so leaders and followers
- * exchange summaries of {@link RecentTenants}.
+ * Detects whether the appends that one loop leads share a broker with those of another, light
+ * tenant, and whether such a broker is congested. That tenant may be led anywhere, so leaders and
+ * followers exchange summaries of {@link RecentTenants}.
  */
 public final class SharingDetector {
   private final RecentTenants brokerTenants;
   private final RecentTenants replicaTenants = new RecentTenants();
+  private final TenantRates ledRates = new TenantRates();
 
   // What has been recorded since the last tick.
-  private int ledSummary = NONE;
   private int followedSummary = NONE;
   private int reportedSummary = NONE;
+  private boolean hasReportedCongestion;
 
-  private int previousLedSummary = NONE;
   private int brokerSummary = NONE;
   private boolean shared;
-  private boolean hasReportedCongestion;
 
   /** All loops of a broker have the same {@code brokerTenants}, because they share its disk. */
   public SharingDetector(RecentTenants brokerTenants) {
     this.brokerTenants = brokerTenants;
   }
 
-  /** Returns the summary for this loop's followers, which covers this tick and the previous one. */
+  /** Returns the summary for this loop's followers. */
   public int getLedSummary() {
-    return mergeSummaries(previousLedSummary, ledSummary);
+    return ledRates.getLightSummary();
   }
 
   /** Returns the summary for this loop's leaders, of all that its broker leads or follows. */
@@ -42,10 +42,8 @@ public final class SharingDetector {
   }
 
   public void recordFollowerSummary(int summary) {
-    boolean isCongested = summary == RecentTenants.CONGESTED;
-    hasReportedCongestion |= isCongested;
-    reportedSummary =
-        mergeSummaries(reportedSummary, isCongested ? RecentTenants.SEVERAL : summary);
+    hasReportedCongestion |= (summary & CONGESTED_BIT) != 0;
+    reportedSummary = mergeSummaries(reportedSummary, summary & ~CONGESTED_BIT);
   }
 
   /**
@@ -53,25 +51,25 @@ public final class SharingDetector {
    * overload the third without any effect on its own latency.
    */
   boolean onTick(boolean isLoopCongested, long nowNanos) {
-    brokerSummary = brokerTenants.addSummary(mergeSummaries(ledSummary, followedSummary), nowNanos);
+    ledRates.onTick(nowNanos);
+    int storedSummary =
+        brokerTenants.addSummary(mergeSummaries(getLedSummary(), followedSummary), nowNanos);
+    int lightSummary =
+        replicaTenants.addSummary(mergeSummaries(storedSummary, reportedSummary), nowNanos);
     shared =
-        replicaTenants.addSummary(mergeSummaries(brokerSummary, reportedSummary), nowNanos)
-            == RecentTenants.SEVERAL;
+        lightSummary != NONE
+            && mergeSummaries(lightSummary, ledRates.getSummary()) == RecentTenants.SEVERAL;
     boolean isBrokerCongested = brokerTenants.addCongestion(isLoopCongested, nowNanos);
-    if (isBrokerCongested && brokerSummary == RecentTenants.SEVERAL) {
-      brokerSummary = RecentTenants.CONGESTED;
-    }
     boolean isCongested = isBrokerCongested || hasReportedCongestion;
-    hasReportedCongestion = false;
-    previousLedSummary = ledSummary;
-    ledSummary = NONE;
+    brokerSummary = storedSummary | (isBrokerCongested ? CONGESTED_BIT : 0);
     followedSummary = NONE;
     reportedSummary = NONE;
+    hasReportedCongestion = false;
     return isCongested;
   }
 
-  void recordAppend(String tenantName) {
-    ledSummary = mergeSummaries(ledSummary, RecentTenants.computeKey(tenantName));
+  void recordAppend(String tenantName, long cost) {
+    ledRates.addCost(tenantName, cost);
   }
 
   boolean isShared() {

@@ -44,7 +44,7 @@ final class WindowController {
   private boolean probing;
   private int remainingProbeIntervalCount;
 
-  // The lowest latency of an interval since the last probe started, and in the period before.
+  // The lowest latency of an interval in the last probe, and in the one before it.
   private long lowestLatencyNanos = Long.MAX_VALUE;
   private long previousLowestLatencyNanos;
 
@@ -95,11 +95,12 @@ final class WindowController {
   }
 
   private void completeInterval(long latencyNanos) {
-    long lowestNanos = Math.min(latencyNanos, lowestLatencyNanos);
+
     if (probing) {
       probing =
           --remainingProbeIntervalCount > 0
               || latencyNanos < DRAINING_FACTOR * (double) lowestLatencyNanos;
+      lowestLatencyNanos = Math.min(latencyNanos, lowestLatencyNanos);
     } else {
       double factor =
           Math.clamp(
@@ -110,7 +111,7 @@ final class WindowController {
       windowCost = Math.clamp((long) scaledCost + ADDED_COST, MIN_WINDOW_COST, maxWindowCost);
       waitBalance += hasWaitedInInterval ? 1 : -1;
     }
-    lowestLatencyNanos = lowestNanos;
+
     hasWaitedInInterval = false;
     if (periodIndex != getPeriodIndex()) {
       periodIndex = getPeriodIndex();

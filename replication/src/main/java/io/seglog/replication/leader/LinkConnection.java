@@ -207,7 +207,7 @@ final class LinkConnection {
     updateThrottling();
   }
 
-  /** Tells the follower whose batches this loop leads, at most once per tick. */
+  /** Tells the follower which light tenants this loop leads, at most once per tick. */
   void announceTenants() {
     int summary = context.sharing().getLedSummary();
     if (announcementTick != context.ticker().getTick() && summary != RecentTenants.NONE) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Beside a flood, a light team's p99 at most triples, or stays below 25 ms. */
 class AppendShareTest {
@@ -168,6 +169,39 @@ class AppendShareTest {
     cluster.startFlood(FLOOD_TOPIC, RANGE_COUNT, LARGE_VALUE_BYTES, 300);
 
     cluster.fixture.runSeconds(2);
+
+    assertThat(cluster.sumPauses()).isEmpty();
+  }
+
+  @Test
+  void neverLimitsTenantsThatAreEquallyBusyOnEachLeader() {
+    limitDisks();
+    for (String topic :
+        List.of(cluster.createTopicOn("first.", 0), cluster.createTopicOn("second.", 1))) {
+      for (int index = 0; index < 20; index++) {
+        cluster.startFlood(topic, 1, LARGE_VALUE_BYTES, 5);
+      }
+    }
+
+    cluster.fixture.runSeconds(3);
+
+    assertThat(cluster.sumPauses()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a tenant counts as light if one loop leads little of it",
+      withExceptions = AssertionError.class)
+  void neverLimitsTenantsThatAreEquallyBusyInAll() {
+    limitDisks();
+    for (String topic : List.of("first.events", "second.events")) {
+      cluster.createTopic(topic, RANGE_COUNT);
+    }
+    for (String topic : List.of("first.events", "second.events")) {
+      cluster.startFlood(topic, RANGE_COUNT, LARGE_VALUE_BYTES, 100);
+    }
+
+    cluster.fixture.runSeconds(3);
 
     assertThat(cluster.sumPauses()).isEmpty();
   }
