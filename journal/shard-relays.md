@@ -55,3 +55,37 @@ lookup, which is likely only in a small cluster. **The 50 ms target is missed.**
 With Kafka Metadata requests, lookup p99 fell from 121 and 222 ms to 52, 66 and 82 ms. The slowest clients take 4.5 s there, which is two
 request timeouts on the two paused brokers. At 1,000 brokers they took 8 s: the test client sent no ApiVersions request, so each response listed
 every broker, as it does for librdkafka. It now identifies itself as the Java client does, which is a lighter workload.
+
+## Independent test of the wait for a backlog
+
+Lookups, range reads and seals outlast their timeout while their shard answers others. `BacklogFaultTest` checks that a failed shard is not taken for a busy one: 18 simulated brokers, two shards,
+and three of five voters fail while the leader keeps running. Each other broker submits 30 operations a second. The table has the slowest refusal, for one seed.
+
+| Fault of the three voters | Direct, before | Relayed, before | Direct | Relayed |
+|---|---|---|---|---|
+| Killed | 2.0 s | 2.5 s | 2.0 s | 2.0 s |
+| Paused, cut off, or their output blocked | 3.0 s | 3.5 s | 2.0 s | 2.0 s |
+| Their input blocked | 2.5 s | 5.0 s | 2.0 s | 2.0 s |
+| Disks hung | 2.0 s | 3.8 s | 2.0 s | 3.8 s |
+
+**Found:** a leader that lost its quorum failed everything it held, and those responses counted as progress. If the relay then changed, the next one waited 2 s more.
+A response with only `NOT_LEADER` and `OUTCOME_UNKNOWN` no longer counts. I did not trace the 3.8 s.
+
+The other shard refused nothing. Its slowest operation took 7 ms, or 0.76 s if a silent voter was also its relay.
+
+| Fault of one relay | Slowest operation | Refused |
+|---|---|---|
+| Killed, or its disk hung | 7 ms | None |
+| Paused | 0.48 s | None |
+| Cut off from its group, in either direction or both | 0.76 s | None |
+| Cut off from every voter, in either direction or both, for 20 s | 2.0 s | 27 of 5,100, because the group tries it again after 5 s |
+
+With whole brokers (`ShardOutageRefusalTest`), a Kafka Produce was refused after 1.5 to 2.0 s, and a native lookup after 4.0 to 4.7 s: its timeout of 3 s now limits only the start of an attempt.
+
+By reading only:
+
+- A late lookup stays linearizable, since a waiter shares only a request that is sent after it arrived, at the origin and at the relay.
+- A cycle of relays ends at its first request, because a broker that relays abandons its own relay.
+- Waiting operations count toward `metadata.queue.bytes`. An abandoned call to a silent relay keeps its request for up to 60 s, outside that limit.
+- A split gives a moved operation a new 30 s. A waiting lookup still judges the parent's backlog, so it can be refused while the child is busy.
+- If both relays of a group answer pings and reach no voter, the group does not call the shard itself.

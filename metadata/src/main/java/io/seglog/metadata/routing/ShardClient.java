@@ -235,7 +235,7 @@ final class ShardClient {
 
   private void handleResponse(
       OperationQueue queue, Request request, Result<ShardResponse> response) {
-    boolean isAnswered = response.isSuccess() && !response.getValue().getIsShardSilent();
+    boolean isAnswered = response.isSuccess() && showsProgress(response.getValue());
     if (!queue.endRequest(request, isAnswered, getNanoTime())) {
       return;
     }
@@ -316,6 +316,14 @@ final class ShardClient {
 
   private long getNanoTime() {
     return environment.clock().getNanoTime();
+  }
+
+  /** A leader that has lost its quorum also responds, by failing all that it holds. */
+  private static boolean showsProgress(ShardResponse response) {
+    return !response.getIsShardSilent()
+        && !response.getOutcomesList().stream()
+            .map(outcome -> outcome.getFailure().getCode())
+            .allMatch(code -> code == ErrorCode.NOT_LEADER || code == ErrorCode.OUTCOME_UNKNOWN);
   }
 
   private static Result<OperationResult> decodeOutcome(ShardResponse response, int index) {
