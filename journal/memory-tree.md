@@ -92,3 +92,4 @@ It failed a third time, with 1,612 KB. The used heap after a full collection inc
 
 The test now sums a class histogram without the filler objects, with the same limits, and names the classes if it fails. Heap dumps showed nothing uncounted that grows with the topics.
 The largest uncounted part, 176 KB, is the hash tables of emptied caches, which keep the size of their peak.
+With six test JVMs and their brokers on four cores it took up to 270 s, so its timeout, which only ends a hang, rose from 5 to 15 minutes.

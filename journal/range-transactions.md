@@ -31,6 +31,17 @@ A follower learns the commit offset only while it has readers. Keeping its ended
 - The first test of a lost outcome notice sent the next batch on a new connection, and passed with the waiting rule removed. The mutation test showed that, and the test now keeps its connection.
 - The model's mutation "a late batch joins the open transaction" is equivalent for version 2 records, because the producer's epoch also refuses them. Its test uses a late `BEGIN`.
 
+## The offset of `BEGIN`
+
+Three cases of librdkafka's suite compute offsets by counting records and markers, and so miss the offset that `BEGIN` takes. Neither way to save it was built.
+
+| Option | Why not |
+|---|---|
+| A `BEGIN` without an offset | Followers acknowledge, quorums commit and recoveries compare replicas by their end offsets. An entry that advances none could be confirmed on no follower, and lost by a seal. |
+| No `BEGIN`; the first batch opens the transaction after a read of the register | A version 1 batch names no transaction, so a late one of an aborted transaction would open the next, in a range that this never added. It would commit with it, which `BEGIN` prevents. The number would also need room in the stored batch. |
+
+Kafka promises no consecutive offsets to readers of transactions, and the cases pass with that offset added where that was tried.
+
 ## Measurements
 
 Three brokers and the clients shared four cores of a busy host, so differences of a few percent are noise.
@@ -42,6 +53,9 @@ alternated `1f78a45b` and its parent. The medians differ by 1.1% and the means b
 |---|---|---|---|
 | Before | 78.2 µs | 79.2 µs | 82.1 µs |
 | After | 73.4 µs | 80.1 µs | 81.7 µs |
+
+A profile does. Three brokers served `teams` with 3 teams at 30,000 records/s, and JFR took 7,942 samples of their Java code. 114 of them, **1.4%**, were in a transaction's or register's method, or in a line that
+`git blame` gives to a commit about transactions. That is an upper bound: 54 were in a check of every batch that such a commit had only moved, and the total omits the kernel's time.
 
 **Reads** of one range with 300,000 records of 1,000 bytes, in segments of 64 MiB and transactions of 150 records. The topics were read in this order, so the later ones had warmer brokers.
 Every count was exact, and no reader got an aborted record.

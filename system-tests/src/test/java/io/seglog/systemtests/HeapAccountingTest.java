@@ -47,7 +47,7 @@ class HeapAccountingTest {
   private int nextBatchIndex;
 
   @Test
-  @Timeout(300)
+  @Timeout(900)
   void countsAllHeapThatTopicChurnLeaves(@TempDir Path directory) throws Exception {
     try (var cluster =
         new EmbeddedCluster(
