@@ -98,6 +98,7 @@ It covered the link and the [recovery of lost leaders](failover-cost.md), on a h
 
 - The order of `RecoverySchedule` depended on the sole-follower mark, which can change while a replica is in the sorted set. A sealed replica could then stay scheduled for good.
   Reading the code found this, and `RecoveryScheduleTest` reproduces it.
+- `RandomFaultTest` waits 2 s before it requires that no leader holds uncommitted bytes. That hides no leak: 3 of 300 seeds needed any wait, and at most 250 ms.
 - A sole follower sealed 0.5 s after its leader failed, but the append took 3.6 s. The native client has no answer from the absent follower, and its timeout for a first connection is 3 s. That is open.
 
 Not checked: catch-up across a damaged chunk other than by random seeds, memory in an outage of hours, and repair speed against 0.3.

@@ -70,3 +70,18 @@ A group's session does not count offsets that only transactions have committed, 
 `ForgedTransactionTest` sends every transactional request, and markers, with another tenant's producer id and epoch. All were refused while the transaction was open in the range. But a *plain* batch with that id, in a
 range that the id had not written, was stored. The owner's first version 2 batch there had the same sequence, and was acknowledged as its retry, so its transaction would have committed without it.
 Version 1 already refused a retry of a batch before the transaction, and both do now. A range cannot refuse the plain batch itself, because idempotent producers have random ids.
+
+## The benchmark did not let Kafka warm up
+
+Kafka's 533 transactions a second with 32 producers were a third of an earlier 1,628. Its brokers are CPU-bound, and after 50 s the C2 compiler was still their busiest thread.
+These are single runs with 32 producers, three unpinned brokers and the client on four cores of a host with a load average of 34 to 94. Each column's time is that since the load began.
+
+| System | 20 to 45 s | 45 to 80 s | 150 s |
+|---|---|---|---|
+| Kafka, Shenandoah, backoff of 1 ms (the benchmark's) | 125 | 122, 177 | 532 |
+| Kafka, G1, 1 ms | 66, 259 | 255, 418, 434 | 339, at 125 s |
+| Kafka, G1, 5 ms | 114 | 244, 502 | 513 |
+| Seglog | 969 | 1,492, 1,655 | |
+
+So a short warm-up gave Kafka a quarter of its rate and Seglog 60% of its own, and the default is now 150 s. The collector and the backoff did not change the final rate.
+The warm ratio is about 3, also with one producer after 32: 246 against 84. The ratio of 6.7 on the idle host is not a result. Pinning and thread counts were not varied.

@@ -63,8 +63,8 @@ public final class TransactionBenchmark implements Callable<Integer> {
   @Option(
       names = "--warmup-seconds",
       paramLabel = "N",
-      description = "Unmeasured time of each count.")
-  int warmupSeconds = 20;
+      description = "Unmeasured time of each count. Kafka's JIT compilation needs minutes.")
+  int warmupSeconds = 150;
 
   @Option(names = "--seconds", paramLabel = "N", description = "Measured time of each count.")
   int measuredSeconds = 10;
