@@ -97,6 +97,7 @@ Each file records one decision or check: the problem, the options with their num
 - [PLAIN and token logins](token-logins.md)
 - [Quotas that slow clients down](quotas.md)
 - [Usage rankings, storage quotas and topic defaults](usage-and-storage-quotas.md)
+- [Fair shares of appends and state memory, and caps](fair-shares.md)
 - [One tree for the heap](memory-tree.md)
 - [Memory limits](memory-limits.md)
 - [Console](console.md)

@@ -1,0 +1,77 @@
+# Fair shares of appends and state memory, and caps
+
+## Problem
+
+With default settings, a team that saturated the brokers raised another's p50 from 2 ms to between 48 ms and 1.9 s. One with 115,000 written ranges made all first appends of the others fail.
+
+## Where a light append waited
+
+`bin/check-fairness` on an idle 32-core host, three brokers of two cores, one run of 8abc30f3. The waits follow from Little's law: the leaders' uncommitted bytes over the committed rate, and
+one over a broker's commits per second. The last column is the remainder, not a trace.
+
+| Flood | Light p50; p99 | Committed, MB/s | Uncommitted, MB | In links and logs | Of which one commit interval | In the socket |
+|---|---|---|---|---|---|---|
+| None | 2.2; 7 ms | | | | | |
+| Large batches | 48; 326 ms | 515 | 15 | 29 ms | 3 ms | 19 ms |
+| Tiny batches | 113; 266 ms | 125 | 7 | 57 ms | 9 ms | 56 ms |
+| 300 connections | 1,868; 2,851 ms | 206 | 35 | 168 ms | 17 ms | 1,700 ms |
+| 12,000 ranges | 91; 248 ms | 230 | 14 | 59 ms | 7 ms | 31 ms |
+
+The links and logs held 8 MiB per leader before anyone paused. Then the light connection paused too, and resumed together with all of the flood's connections, each of which delivered another frame.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Priorities in links and logs | Not built. Both are ordered streams, and recovery relies on that. It would not help against a flood of CPU work. |
+| A lower `replication.buffer.bytes` | Not built. No fixed size fits both slow and fast disks, and it would cost a lone tenant its large commits. |
+| A rate for each tenant | Not built. It needs the capacity, and keeps sending during a stall. |
+| A window for each tenant, sized by delay | Chosen. The queue moves into the flood's own sockets, and no batch is held, so order and sequences are untouched. |
+
+## What failed on the way
+
+These are simulated p99s, on disks of 50 MB/s, against a bound of 25 ms.
+
+| Guess | What happened | Change |
+|---|---|---|
+| A leader sees the congestion that it causes | Two replicas commit, so one leader overloaded a follower without any effect on itself: 154 ms | Acknowledgements carry the follower's congestion, and pacing stops while senders wait: 27 ms |
+| A frame is a small unit | 96 KiB of tiny batches is 14 ms of simulated CPU | The rest of a native frame waits. Alone, with a smaller window, 144 became 121 ms. |
+| Appends are the only queue | A commit waited 10 ms behind each write of the cleaner: 63 ms | Its writes shrink to 128 KiB while they are much slower than commits: 25 ms. Shrinking them whenever they were slow failed `SortingTest`. |
+| A target of 8 ms, or 1.75 times the base | 25 and 27 ms in the last two cases | 7 ms, or 1.5 times: 17 and 22 ms |
+| Any second tenant justifies limits (f6c2c7e9) | On real brokers, three equal teams were throttled in their warm-up: a p50 of 400 to 790 ms, against 15 to 19 | Only a light tenant does (1cffac97). |
+| The lowest latency of any interval is the base (f6c2c7e9) | Noise made it too low. Floods kept 21 to 75% of their rate with large batches, and 27 to 52% with tiny ones. | Only probes measure it (1cffac97). |
+
+The last two changes were not measured on an idle host. On one whose load average was three times its cores, three equal teams were still throttled: each was so slow that it counted as light.
+So is a busy team of which one loop leads little. Leaders would have to exchange sets of tenants, instead of one summary, to tell that.
+
+## Results
+
+| Flood | Light p99 of f6c2c7e9, three runs on the idle host |
+|---|---|
+| Large batches | 32; 20; 31 ms |
+| Tiny batches | 30; 91; 117 ms |
+| 300 connections | 301; 101; 90 ms |
+| 12,000 ranges | 22; 23; 25 ms |
+
+The p50 was 6.3 to 7.5 ms in all of them, which is the target. The tails are not traced. Candidates are stalls of the shared disk, and the second that a loop needs to start limiting when load balancing
+gives it the flood's ranges. [The manual](../docs/operating/fair-shares.md#measurements) has the figures of the present design.
+
+`teams` with one prefix per team, in alternating runs without and with f6c2c7e9, used 1.99, 1.88 and 2.09 against 2.08, 2.09 and 1.93 cores at 60,000 records/s, and 3.20, 3.40 and 3.59 against 3.68, 3.72 and 3.09 at
+240,000. The means differ by 2 and 3%, and the runs by more than that.
+
+## State memory
+
+A fixed share per prefix would refuse a lone tenant while there is room. Small prefixes therefore borrow a sixteenth beyond the limit, and the idle ranges of large ones are sealed to repay it.
+Producers cannot be evicted early without losing deduplication, so their reserve is repaid only by expiry.
+
+## Caps
+
+| Option | Outcome |
+|---|---|
+| Each shard enforces its fraction of the cap | A cap of 10 topics means nothing on 16 shards. |
+| The periodic measurement of storage quotas | Thousands of creations fit between two measurements. |
+| One shard owns the count | Its outage would stop creations in the others. |
+| A leader claims its growth, then reads all shards' counts and claims | Chosen. Exactly 100 of 400 concurrent creations passed a cap of 100. A round costs one read per shard, and only capped prefixes pay. |
+
+The refusal travels in the command, so that the request history records it and a delayed attempt cannot succeed later. Each count names the width of its hash interval, and a sum that does not
+cover all hashes is repeated, which makes it safe during a split.
