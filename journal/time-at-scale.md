@@ -7,3 +7,98 @@
 2. Does the stall of 120 s in a data center outage return at that size?
 3. With one broker per host, on 48 of the same hosts: what does an append wait for at 30,000 records/s per broker?
 4. The first run collapsed during the start, so questions 1 and 2 stayed open. The simulator shows the fix only up to 96 brokers, and without the cost of real packets. Does it hold on the same cluster?
+
+**This is not the user's full size.** That is 4,000 brokers of 32 cores, and 2,048 cores were the most that could be had.
+
+## Method
+
+The commands are in [docs/operating/scale.md](../docs/operating/scale.md#on-many-hosts), and the [recorder](../docs/operating/benchmarking.md#where-the-time-goes) sampled each host once per second. Each figure is from **one run**.
+The hosts are virtual machines 2 to 3 ms apart, whose processors differ by up to a factor of 2. All packets pass through a user-space tunnel, which takes about 115 µs of CPU time per packet, summed over both ends:
+100 cores at about 860,000 packets/s. "Sending" below is the tunnel plus the kernel time of the event loops. The recorder and its scrapes take about 4% of a host, and are counted in "other".
+
+## The table: 1,000 brokers on 1b772021
+
+The faults ran one after another at 25,000 records/s. All 33.6 million records were read again at the end, with no violation and no failed operation.
+
+| | Create 100,000 topics | First record in 1.3 million ranges | 25,000 records/s | 1 million/s offered | Silent rack | Data center cut off | Its return |
+|---|---|---|---|---|---|---|---|
+| **Took** | 5.1 s | 41.7 s | p50 12 to 17 ms, p99 120 to 230 ms | 750,000/s; p50 1.8 s, p99 39 s | Stall 6.9 s | Stall 4.4 s | Stall 16.9 s |
+| **Limit** | 0.05 s | 1 s | 5.5 ms | 1.2 million/s | 0.8 s | 0.8 s | None needed |
+| Client hosts done: half; 90%; last | 3.8; 4.1; 5.1 s | 32.8; 33.0; 41.6 s | | | 1.9; 2.5; 6.9 s | | 14.0; 16.7; 16.9 s |
+| Broker hosts done: half; 90%; last | 5; 5; 5 s | 32; 38; 39 s | | | 20; 25; over 25 s | 32; 37; 40 s, with the return | |
+| Computing: loops; compiler and collector | 15; 8% | 30; 9% | 25; 4% | 32; 6% | 24; 3% | 32; 6% | 32; 6% |
+| Sending | 18% | 30% | 32% | 34% | 31% | 31% | 32% |
+| Disk threads; other threads | 5; 3% | 3; 4% | 7; 3% | 5; 4% | 7; 3% | 4; 4% | 3; 4% |
+| Stolen by the hypervisor; idle | 5; 47% | 10; 14% | 7; 20% | 14; 4% | 7; 24% | 10; 13% | 12; 11% |
+| Disk busy | 17% | 16% | 34% | 23% | 30% | 18% | 15% |
+| A loop runs; waits for a core | 8; 11% | 16; 44% | 14; 31% | 17; 62% | 13; 29% | 16; 42% | 16; 48% |
+| Synced write, p50; p99, at most | 1; 4 ms | 8; 128 ms | 4; 32 ms | 16; 256 ms | 2; 32 ms | 4; 64 ms | 8; 128 ms |
+| The last tenth of the broker hosts | Like the others | 10% more ranges, and 1.5 shards instead of 1 | 1.0 cores stolen instead of 0.2; 18% slower processors | 9% more records | 7 times the recoveries | 1.9 shards instead of 1 | 2.5 times the recoveries |
+
+The shares are of the broker hosts' CPU time, until 90% of them were done. A broker host is done with a failure when it has recovered 98% of its segments, most of which are quiet and wait for the background budget.
+The shares at 25,000 records/s are from the 15 s after the first records, which had a p50 of 37 ms and a p99 of 371 ms; the latencies are those of the later baselines. Client hosts were at least 54% idle, except at the highest rates.
+
+| Limit | How it is counted |
+|---|---|
+| Create | 780 topics per shard, at 10 µs on each of three voters, plus a few round trips |
+| First record | 0.1 ms per range for a read, three applies, three replicas and three subscriptions, and 20 µs per lookup, are 160 core-seconds. Four packets per pair of broker and shard, and as many for the clients, are 250. There are 400 cores. |
+| Append | 1 ms of linger, two round trips of 2 ms, and a synced write. A lone record needs 15 packets, or 1.9 ms of CPU time here, which is 47 cores at this rate. The brokers and the tunnel used 290. |
+| Rate | With rounds of 10 ms, a broker at 1,000 records/s needs about 25 packets per round, which is 0.31 of its 0.4 cores. This is an estimate. |
+| Stall | The failure timeout and a few round trips, as measured on nine idle brokers |
+
+**The hosts are busy, with small messages.** A loop runs for a sixth of the time, and waits for a core two to four times as long, so every hop of an append waits in the run queue. The disks are no limit. The profile is flat:
+in a calm period, no component has over 7% of a broker, and gossip, the collector and the Raft journal have 5 to 7% each. The tail of steady load is the hosts with steal time. The brokers on them were degraded 321 times in 12 minutes,
+over 40% of that on ten hosts, which probably caused most of the 920,000 planned rolls that were not for balancing.
+
+| Other scenarios of that run | Result | Target |
+|---|---|---|
+| 100,000; 300,000 records/s | p50 84 and 340 ms, p99 0.6 and 20 s. The second ran after the faults, which had spread a team over 28 leaders instead of 12. | 50 ms at 1 million |
+| Silent rack: 20,000 new topics each hold a record | 7.2 s | 5 s |
+| Its 172,000 active segments are replaced | 127,000 were left after 25 s, because a lost follower causes a roll only after 30 s | 10 s |
+| One shard without a quorum: p99 of other topics | 119 ms, from 120 | Met |
+| Stampede of 10,000 clients: native; Kafka | 10.4; 20.4 s. One loop, with 0.2 to 0.3 cores, accepts them all. | 3 s |
+| 50 brokers join: all take appends; the least loaded at 30 s; longest append | 12.6 s; none; 2.7 s, which the baselines also reach | 10 s; half its share; 250 ms |
+| 50 brokers leave | 131 s | |
+| Private memory of a broker, mean and maximum; threads | 150 and 226 MB; up to 33 | 100 MB; 24 |
+
+## The collapse of the first run
+
+On f1efc536, the first records never finished. Segments opened at 35,000 per second after 4 s, at 5,000 after 9 s, and at 3,000 after a minute, while the hosts stayed 95% busy. After five minutes, 21 shards were
+reported unavailable, and 48,000 appends of the next phase failed. The run of 0.2 had taken 122 s for this step, which is the generator's timeout, so it had probably not finished either.
+
+| In the first records' phase | f1efc536 | 1b772021 |
+|---|---|---|
+| Duration; segments opened | over 125 s; 776,000 | 41.7 s; all |
+| Shard reads; commands | 28.9; 1.9 million | 3.4; 1.5 million |
+| Broker CPU time | 28,000 s | 8,300 s |
+| Stolen | 15% | 10% |
+
+Each shard had 10 to 20 s of work, and each operation a timeout of 2 s. A timed-out operation stayed in the leader's queue, and its retry joined that queue. A relay that timed out was bypassed, so that all 950 brokers called the slow
+leader themselves. Of 107 million metadata requests, 101 million were refused. `ColdStartTest` reproduces this with 48 simulated brokers.
+
+| Option | Result |
+|---|---|
+| Refuse early, and let the origin retry after a delay | Not built. There are 120,000 pairs of broker and shard, so one poll per second and class is more packets than the useful work. |
+| Heartbeats from a relay to its waiting brokers | Not built, for the same reason: 76,000 packets/s. |
+| A window in each client | Not built. It needs the shard map to keep a dead shard from blocking others, and helps no Kafka client. |
+| **Wait in silence while the shard answers others** | Chosen. With 96 simulated brokers of a tenth of a core, relays and 78,000 ranges: 12 s and 161,000 reads, against 82% done after 120 s and 1.1 million reads. Without relays both take 10 s, with 154,000 and 193,000 reads. |
+
+The chosen design has five parts, which were measured only together: operations outlast their timeout in a backlog; a window keeps the leader's round trip below 0.5 s; a silent shard costs a second relay instead of
+direct calls; pings slow down while requests wait; and the shard clients share one timer instead of 128. The wrong guess was that the collapse needs many senders per leader. Direct calls from 96 brokers did not collapse; the bypass of relays did.
+
+## 48 brokers on their own hosts, on f1efc536
+
+`teams`, with two teams per client host, in phases of 15 s after a cold 25 s at the highest rate.
+
+| Records/s per broker | 30,000 | 20,000 | 10,000 | 5,000 |
+|---|---|---|---|---|
+| Acknowledgement p50; p99, ms (limit 5.5) | 30; 1,303 | 24; 1,122 | 19; 91 | 16; 115 |
+| At the leader, p50; p99, at most | 16; 256 | 16; 1,024 | 8; 32 | 8; 64 |
+| Synced write, p50; p99, at most | 2; 16 | 1; 16 | 1; 8 | 1; 8 |
+| Computing; sending; disk threads | 13; 28; 6% | 11; 27; 5% | 9; 27; 4% | 8; 26; 4% |
+| Stolen; idle | 15; 37% | 15; 42% | 15; 45% | 15; 46% |
+| Stolen cores: the median host; the tenth with the most slow appends | 0.4; 0.7 | 0.4; 1.1 | 0.5; 0.8 | 0.4; 2.0 |
+| Stolen on the client hosts | 28% | 29% | 29% | 25% |
+
+These hosts mostly measure the hypervisor. At 10,000 records/s, the client hosts that lost over 4 of their 8 cores had a p50 of 31 to 42 ms, and those that lost under one 14 to 18 ms. The broker uses 0.7 to 1.0 cores, and the tunnel 0.9 at every rate.
+The run says nothing about the target of 25 ms, except that a slow host sets the tail of its teams.
