@@ -76,6 +76,18 @@ public final class BackgroundBudget {
     balanceNanos -= costNanos;
   }
 
+  /**
+   * Charges work that must not speed up while this loop is idle. A broker that returns from an
+   * outage has no load, unlike the shard leaders that serve its requests.
+   */
+  public void chargeWorkAtMinimumShare(long costNanos) {
+    chargeWork((long) ((double) costNanos * computeShare(loadSource.get()) / MIN_SHARE));
+  }
+
+  private static double computeShare(LoopLoad load) {
+    return Math.max(MIN_SHARE, MAX_BUSY_SHARE - load.getBusyShare());
+  }
+
   private void scheduleTurn() {
     if (turnScheduled || waitingTasks.isEmpty()) {
       return;
@@ -105,7 +117,7 @@ public final class BackgroundBudget {
     // With a linear factor, the budgets of the loops that share a core would keep it saturated.
     double contentionFactor =
         Math.max(MIN_CONTENTION_FACTOR, Math.pow(1 - load.getContention(), 2));
-    double share = Math.max(MIN_SHARE, MAX_BUSY_SHARE - load.getBusyShare()) * contentionFactor;
+    double share = computeShare(load) * contentionFactor;
     long nowNanos = clock.getNanoTime();
     balanceNanos =
         (long)

@@ -107,8 +107,12 @@ final class SealProposal {
     window.submitProposal(this);
   }
 
-  long estimateCostNanos() {
-    return mayBeSuperseded ? BackgroundBudget.READ_COST_NANOS : BackgroundBudget.COMMAND_COST_NANOS;
+  void chargeCommand(BackgroundBudget budget) {
+    if (mayBeSuperseded) {
+      budget.chargeWorkAtMinimumShare(BackgroundBudget.READ_COST_NANOS);
+    } else {
+      budget.chargeWork(BackgroundBudget.COMMAND_COST_NANOS);
+    }
   }
 
   /**

@@ -76,7 +76,7 @@ final class SealWindow {
       SealProposal proposal = queuedProposals.removeFirst();
       if (proposal.selectWindow().equals(this)) {
         freeCount--;
-        budget.chargeWork(proposal.estimateCostNanos());
+        proposal.chargeCommand(budget);
         startCommand(proposal);
       } else {
         proposal.submitCommand();
