@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Pipelines the leader's entries, or streams its snapshot, to one other member. */
 final class Replicator {
-  private static final int LEARNER_PART_COUNT = 8;
+  private static final int CATCH_UP_PART_COUNT = 8;
 
-  /** Gives a learner at least 8 KiB per round trip with the broker's options. */
+  /** Gives a catch-up at least 8 KiB per round trip with the broker's options. */
   private static final int MAX_WINDOW_DIVISOR = 256;
 
   final ReplyWatermark durableIndexes = new ReplyWatermark();
@@ -29,6 +29,10 @@ final class Replicator {
   private long windowStartIndex;
 
   private long sentIndex;
+
+  /** The commit index at the follower's last rejection. */
+  private long catchUpEndIndex;
+
   private long probeRound;
   private @Nullable RaftSnapshot snapshot;
 
@@ -140,6 +144,7 @@ final class Replicator {
       return;
     }
     probeRound++;
+    catchUpEndIndex = local.getCommitIndex();
     sentIndex = rejection.getHintIndex();
     windowStartIndex = sentIndex;
     if (needsSnapshot()) {
@@ -177,17 +182,22 @@ final class Replicator {
   }
 
   /**
-   * A member applies committed entries in the task that receives them. No commit waits for a
-   * learner, so it gets a long log in parts, between which its broker serves appends.
+   * A member applies committed entries in the task that receives them. Unless a quorum needs it, it
+   * gets a long log in parts, between which its broker serves appends.
    */
   private long computeWindowBytes() {
     long maxBytes = local.options.getMaxInFlightBytes();
-    if (Configurations.isVoter(log.getConfiguration(), followerId)) {
+    long endIndex = Math.min(catchUpEndIndex, log.getLastIndex());
+    if (sentIndex >= endIndex
+        || !local
+            .getQuorum()
+            .isReached(voter -> voter.equals(followerId) ? null : local.findRecentState(voter))) {
       return maxBytes;
     }
-    long missingBytes = log.getSizeBytes(sentIndex, log.getLastIndex());
     return Math.clamp(
-        missingBytes / LEARNER_PART_COUNT, Math.ceilDiv(maxBytes, MAX_WINDOW_DIVISOR), maxBytes);
+        log.getSizeBytes(sentIndex, endIndex) / CATCH_UP_PART_COUNT,
+        Math.ceilDiv(maxBytes, MAX_WINDOW_DIVISOR),
+        maxBytes);
   }
 
   private void sendNextEntries(long maxBytes, long readRound) {
