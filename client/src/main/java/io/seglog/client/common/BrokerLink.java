@@ -57,6 +57,10 @@ public class BrokerLink {
   private static final long SILENCE_LIMIT_RESET_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(120);
   private static final long TEMPORARY_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A leader that refuses because of a silent follower has waited at least this long for it. */
+  private static final long RECENT_PING_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final Backoff PROBE_BACKOFF = Backoff.ofMillis(20, 500);
 
   /** The reply may follow a slow frame, and a call that times out closes the connection. */
@@ -95,6 +99,8 @@ public class BrokerLink {
 
   private long replacedNanos;
   private boolean servesOtherRanges;
+  private boolean awaitingPing;
+  private @Nullable Long pingAnswerNanos;
   private boolean probing;
   private int failedProbeCount;
   private long nextProbeNanos;
@@ -210,6 +216,25 @@ public class BrokerLink {
   /** Returns whether a silence that is long enough for a failover has ended after {@code nanos}. */
   final boolean hasReturnedSince(long nanos) {
     return returnNanos != null && returnNanos - nanos > 0;
+  }
+
+  /** Returns whether the broker has just answered a ping of this method. If not, sends one. */
+  final boolean checkRecentPing() {
+    if (pingAnswerNanos != null && getNanoTime() - pingAnswerNanos < RECENT_PING_NANOS) {
+      return true;
+    }
+    if (!awaitingPing) {
+      awaitingPing = true;
+      call(
+          ClientMethods.PING,
+          Empty.getDefaultInstance(),
+          PING_TIMEOUT_NANOS,
+          (result, _) -> {
+            awaitingPing = false;
+            pingAnswerNanos = result.isSuccess() ? getNanoTime() : null;
+          });
+    }
+    return false;
   }
 
   /** Opens a connection and pings the broker. Returns false if a connection exists. */

@@ -51,7 +51,7 @@ public final class RangeRoute {
    */
   private boolean leaderRefused;
 
-  private int refusalCount;
+  private boolean followerAsked;
 
   /** When the route was last learned, or checked with a follower. */
   private long checkedNanos;
@@ -95,7 +95,7 @@ public final class RangeRoute {
     if (newRoute.getEpoch() > epoch) {
       failureCount = 0;
       skippedFollowerCount = 0;
-      refusalCount = 0;
+      followerAsked = false;
       leaderRefused = false;
       retries.forEach(retry -> retry.restartTimer(0));
     }
@@ -113,13 +113,13 @@ public final class RangeRoute {
     }
     L leaderLink = findLink(links, route.getLeaderId());
     L availableLeaderLink = leaderLink != null && leaderLink.checkAvailable() ? leaderLink : null;
-    boolean skipsLeader = leaderRefused;
+    boolean followsRefusal = leaderRefused && availableLeaderLink != null;
     leaderRefused = false;
-    if (availableLeaderLink != null && predatesReturn(availableLeaderLink)) {
-      skipsLeader = true;
+    boolean followsReturn = availableLeaderLink != null && predatesReturn(availableLeaderLink);
+    if (followsReturn) {
       checkedNanos = getNanoTime();
     }
-    if (availableLeaderLink != null && !skipsLeader) {
+    if (availableLeaderLink != null && !followsRefusal && !followsReturn) {
       availableLeaderLink.markServingOtherRange();
       if (availableLeaderLink.isUnconfirmedSinceIdleTimeout()) {
         verifyLeader(availableLeaderLink);
@@ -133,7 +133,12 @@ public final class RangeRoute {
           Math.floorMod(
               rangeId.getRecovererIndex(followerCount) + skippedFollowerCount + i, followerCount);
       link = findAvailableLink(links, route.getFollowerIds(followerIndex));
+      // The leader also refuses when its followers have failed, and then recovers sooner.
+      if (link != null && followsRefusal && !link.checkRecentPing()) {
+        link = null;
+      }
     }
+    followerAsked |= followsRefusal && link != null;
     if (availableLeaderLink != null) {
       L selectedLink = link == null ? availableLeaderLink : link;
       selectedLink.markServingOtherRange();
@@ -214,7 +219,8 @@ public final class RangeRoute {
   }
 
   public void recordSuccess() {
-    refusalCount = 0;
+    followerAsked = false;
+    leaderRefused = false;
     failureCount = 0;
   }
 
@@ -232,7 +238,7 @@ public final class RangeRoute {
       boolean refused =
           failure.getCode() == ErrorCode.RANGE_UNAVAILABLE
               || failure.getCode() == ErrorCode.SHARD_UNAVAILABLE;
-      leaderRefused = refused && refusalCount++ == 0;
+      leaderRefused = refused && !followerAsked;
       if (isLookupNeeded(failure)) {
         skippedFollowerCount++;
         topic.requestLookup();
