@@ -56,7 +56,8 @@ final class DatacenterLossScenario implements Scenario {
     var sample = LeaderSample.readRoutes(context);
     leaders = sample;
     context.setLiveLeaderRanges((topicName, rangeIndex) ->
-        !plan.silencesBroker(sample.getRoute(topicName, rangeIndex).getLeaderId()));
+        sample.containsTopic(topicName)
+            && !plan.silencesBroker(sample.getRoute(topicName, rangeIndex).getLeaderId()));
   }
 
   @Override

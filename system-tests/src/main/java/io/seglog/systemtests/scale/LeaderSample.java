@@ -11,9 +11,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
-/** The leader and the epoch of each of this part's ranges at one time. */
+/**
+ * The leader and the epoch of this part's ranges at one time. In a large run, it has only a sample
+ * of the topics, because their lookups would still load the shards when the fault starts.
+ */
 record LeaderSample(Map<String, List<Route>> routesByTopic) {
   private static final int CONCURRENT_REQUEST_COUNT = 64;
+  private static final int MAX_TOPIC_COUNT_OF_ALL_PARTS = 5000;
 
   /**
    * What has happened to one range between two samples.
@@ -24,13 +28,19 @@ record LeaderSample(Map<String, List<Route>> routesByTopic) {
 
   static LeaderSample readRoutes(ScenarioContext context) {
     Admin admin = context.client.getAdmin();
+    int stride = Math.ceilDiv(context.topics.workload().topicCount(), MAX_TOPIC_COUNT_OF_ALL_PARTS);
     return new LeaderSample(
         IntStream.range(0, context.topics.getTopicCount())
+            .filter(index -> index % stride == 0)
             .mapToObj(context.topics::getTopicName)
             .gather(
                 Gatherers.mapConcurrent(
                     CONCURRENT_REQUEST_COUNT, name -> admin.lookupTopic(name).join()))
             .collect(Collectors.toMap(TopicInfo::getName, TopicInfo::getRoutesList)));
+  }
+
+  boolean containsTopic(String topicName) {
+    return routesByTopic.containsKey(topicName);
   }
 
   Route getRoute(String topicName, int rangeIndex) {
