@@ -75,9 +75,10 @@ public final class BrokerProcesses {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(createMarkerOption(broker));
     JvmSizing sizing = JvmSizing.detectHost();
+    boolean isSmallNode = sizing.isSmallNode(options, state.brokers().size());
     command.addAll(
         new AotCache(Path.of(broker.configFile()).resolveSibling("."))
-            .getJvmOptions(sizing.isSmallNode(options, state.brokers().size())));
+            .getJvmOptions(isSmallNode));
     command.addAll(sizing.createJvmOptions(options, state.brokers().size()));
     command.addAll(List.of(BrokerMain.class.getName(), broker.configFile()));
     var builder =
@@ -88,7 +89,7 @@ public final class BrokerProcesses {
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
     // By default glibc creates up to 8 arenas per host core, each of which retains freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
-    if (command.contains(JvmSizing.HUGE_PAGES_OPTION)) {
+    if (!isSmallNode && command.contains(JvmSizing.HUGE_PAGES_OPTION)) {
       // The JVM option covers only the heap, not the tail cache and the other direct buffers.
       builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     }
