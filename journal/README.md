@@ -26,6 +26,7 @@ Each file records one decision or check: the problem, the options with their num
 - [The Helm chart](kubernetes.md)
 - [Threads: loops that share nothing](event-loops.md)
 - [The cost of a record on a broker, and the tail latency at 30,000 records/s](loop-cost.md)
+- [Where a broker's CPU time goes, and what lowered it](cpu-per-record.md)
 - [What limits a large broker](large-brokers.md)
 
 ## Storage

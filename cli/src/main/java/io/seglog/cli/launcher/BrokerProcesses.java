@@ -77,8 +77,7 @@ public final class BrokerProcesses {
     JvmSizing sizing = JvmSizing.detectHost();
     boolean isSmallNode = sizing.isSmallNode(options, state.brokers().size());
     command.addAll(
-        new AotCache(Path.of(broker.configFile()).resolveSibling("."))
-            .getJvmOptions(isSmallNode));
+        new AotCache(Path.of(broker.configFile()).resolveSibling(".")).getJvmOptions(isSmallNode));
     command.addAll(sizing.createJvmOptions(options, state.brokers().size()));
     command.addAll(List.of(BrokerMain.class.getName(), broker.configFile()));
     var builder =
