@@ -2,16 +2,23 @@ package io.seglog.kafka.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.seglog.runtime.limits.MemoryBudget;
+import java.util.List;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
+import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiError;
+import org.apache.kafka.common.requests.CreateTopicsRequest;
+import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 
 /** One request that awaits its response. Complete it on the loop of its connection. */
@@ -113,14 +120,32 @@ public final class KafkaCall<R extends AbstractRequest> {
   }
 
   /**
-   * Kafka's error response to CreateTopics grows its table, which takes cubic time for equal names.
-   * {@link RequestScanner} counts that table as presized.
+   * Kafka's error responses grow their tables, which takes cubic time for equal or colliding names.
+   * {@link RequestScanner} counts the tables of these requests as presized.
    */
   static ApiMessage createErrorResponse(AbstractRequest request, ApiException exception) {
-    if (!(request.data() instanceof CreateTopicsRequestData creation)) {
-      return request.getErrorResponse(exception).data();
+    return switch (request) {
+      case CreateTopicsRequest creation ->
+          refuseCreation(creation.data(), ApiError.fromThrowable(exception));
+      case DeleteTopicsRequest deletion ->
+          refuseDeletion(deletion.topics(), ApiError.fromThrowable(exception));
+      default -> request.getErrorResponse(exception).data();
+    };
+  }
+
+  private static ApiMessage refuseDeletion(List<DeleteTopicState> topics, ApiError error) {
+    var results = new DeletableTopicResultCollection(topics.size() + KeyedArrayCost.PRESIZE_MARGIN);
+    for (DeleteTopicState topic : topics) {
+      results.add(
+          new DeletableTopicResult()
+              .setName(topic.name())
+              .setTopicId(topic.topicId())
+              .setErrorCode(error.error().code()));
     }
-    ApiError error = ApiError.fromThrowable(exception);
+    return new DeleteTopicsResponseData().setResponses(results);
+  }
+
+  private static ApiMessage refuseCreation(CreateTopicsRequestData creation, ApiError error) {
     var results =
         new CreatableTopicResultCollection(
             creation.topics().size() + KeyedArrayCost.PRESIZE_MARGIN);

@@ -143,14 +143,9 @@ class RequestCostTest {
     for (var api : apis.apiKeys()) {
       ApiKeys key = ApiKeys.forId(api.apiKey());
       for (Content content : Content.values()) {
-        short version = (short) sampler.drawInteger(key.oldestVersion(), api.maxVersion());
-        Schema schema = key.messageType.requestSchemas()[version];
-        for (Field inflated : listArraysAndStrings(schema).toList()) {
-          sendKafkaRequest(
-              key,
-              version,
-              encodeStruct(createStruct(schema, inflated, content, -1)),
-              content + " " + inflated.name);
+        sendInflatedRequests(key, key.oldestVersion(), content);
+        if (api.maxVersion() > key.oldestVersion()) {
+          sendInflatedRequests(key, api.maxVersion(), content);
         }
       }
     }
@@ -340,6 +335,17 @@ class RequestCostTest {
           fixture.simulator.runFor(Duration.ofMillis(200));
         });
     connection.close();
+  }
+
+  private void sendInflatedRequests(ApiKeys key, short version, Content content) {
+    Schema schema = key.messageType.requestSchemas()[version];
+    for (Field inflated : listArraysAndStrings(schema).toList()) {
+      sendKafkaRequest(
+          key,
+          version,
+          encodeStruct(createStruct(schema, inflated, content, -1)),
+          content + " " + inflated.name);
+    }
   }
 
   private void sendKafkaRequest(ApiMessage request, int version) {
