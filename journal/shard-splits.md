@@ -45,4 +45,4 @@ The write of the snapshot, an election and a commit follow. The bound on bytes w
 Handing the topics over in memory would save the decoding and half of the time. It needs chains that can change their storage table, and is not built.
 
 On a host with 60 to 90 runnable threads for 32 cores, the 16 splits of a 100-broker expansion took 170 to 365 ms until the child had a leader, which misses the target. The longest append in those seconds took
-479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. It has not been repeated on an idle machine.
+479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. A second run, with a load average of 106, had 187 to 485 ms and a longest append of 436 ms during the splits. Neither has been repeated on an idle machine.
