@@ -6,6 +6,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KeyedArrayCost;
+import io.seglog.kafka.connection.UnkeyedTopicResult;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -17,7 +18,6 @@ import io.seglog.protocol.message.TrimRange;
 import io.seglog.runtime.loop.FanOut;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
@@ -39,22 +39,6 @@ import org.apache.kafka.common.requests.DeleteTopicsRequest;
 
 /** Serves DeleteTopics and DeleteRecords. */
 public record DeletionHandler(AdminOperations operations) {
-  /**
-   * Kafka's collection of results hashes the name, which is the same for all topics that are
-   * deleted by id, and takes cubic time for equal hashes.
-   */
-  private static final class UnkeyedTopicResult extends DeletableTopicResult {
-    private static final AtomicInteger NEXT_HASH = new AtomicInteger();
-
-    /** Affects no response, because the collection iterates in insertion order. */
-    private final int hash = NEXT_HASH.getAndIncrement();
-
-    @Override
-    public int hashCode() {
-      return hash;
-    }
-  }
-
   public void registerApis(ApiRegistry registry) {
     registry.registerApi(
         ApiKeys.DELETE_TOPICS,

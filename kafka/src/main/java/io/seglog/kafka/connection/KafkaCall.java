@@ -11,7 +11,6 @@ import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicRe
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResultCollection;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
-import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResultCollection;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -121,7 +120,7 @@ public final class KafkaCall<R extends AbstractRequest> {
 
   /**
    * Kafka's error responses grow their tables, which takes cubic time for equal or colliding names.
-   * {@link RequestScanner} counts the tables of these requests as presized.
+   * {@link RequestScanner} counts the table of CreateTopics as presized.
    */
   static ApiMessage createErrorResponse(AbstractRequest request, ApiException exception) {
     return switch (request) {
@@ -137,7 +136,7 @@ public final class KafkaCall<R extends AbstractRequest> {
     var results = new DeletableTopicResultCollection(topics.size() + KeyedArrayCost.PRESIZE_MARGIN);
     for (DeleteTopicState topic : topics) {
       results.add(
-          new DeletableTopicResult()
+          new UnkeyedTopicResult()
               .setName(topic.name())
               .setTopicId(topic.topicId())
               .setErrorCode(error.error().code()));
