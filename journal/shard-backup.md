@@ -27,7 +27,7 @@ The name is still lost if those brokers have restarted or unloaded the range. St
   My first version of that test failed with and without the fix, because its epochs were impossible.
 - **A generation number was used twice.** A test destroyed all Raft files within a gossip tick of a recovery, before any broker had saved the new shard map. The coordinator now saves it at once, and a new generation also exceeds the backup's.
 - **`shard recover` once exited with 0 while a range waited.** It waited for the failure detector of the answering broker, but the shard's leader counts stalled ranges by its own view. The health now
-  names the brokers that its scan found suspected. The logs of that run do not show liveness, so this cause is inferred from the code. A lost broker that neither suspects yet still counts as running.
+  names the brokers that its scan found suspected. The logs of that run do not show liveness, so this cause is inferred from the code. That left a lost broker which neither suspected, so the test below replaced it.
 
 ## A version 1 transaction without its BEGIN
 
@@ -65,3 +65,24 @@ The third shard took 22 s, including the start of its three brokers. With three 
 A shard of the design point, with 1.6 million segments and 55 MB, was not measured: the load rolled only about 1,200 segments a second.
 
 `ShardBackupTest.servesEveryStoredRecordAfterLossOfAllVoters` passed 60 seeds.
+
+## Independent test
+
+| Question | Result |
+|---|---|
+| A backup that predates an earlier recovery, whose missing disks have returned | **Records were hidden.** Their replicas reach into that recovery's gap, so its rest is no multiple of the gap size. With all disks back, it became a lost segment of almost a billion offsets, in 6 of 12 simulated ranges. With one disk still missing, it counted as retention, and the start offset passed every earlier record without a message. `RecoveryGaps` now finds such a gap from the rise in epochs. |
+| Does the output say what is hidden? | It did not. It now names every range with stored records that are not served, and counts the transactions without a known start or end. |
+| A topic that the backup knows as deleted or replaced, and that an earlier recovery from an older source had revived | Its replicas were deletable at once. They are now kept and reported. |
+| Exit status 0 while a range waits | The result depended on the failure detector. The answering broker now pings the missing brokers, and the scan counts the silent ones as down, so the command waits for no gossip. The test uses a gossip interval of 5 s too. |
+| A later topic under `retention.bytes=1` as the cluster's default | It lost no record after `resume-cleanup`, since defaults apply only to a creation. A compacted one stays readable, and is no longer compacted. The output now says so. |
+| A committed version 1 transaction without `BEGIN` and marker | Still hidden if another of its epoch aborted, because nothing tells the two apart. It is now counted in the output. |
+
+A remainder below half a gap still counts as a lost segment. Taking every remainder after a recovery for a gap would cut up to a billion stored offsets off a range that has lost one segment.
+
+A synthetic shard with 9,600 ranges, 1.6 million segments and 49 MB, with the inventories of 37 of 40 brokers, in one process on a busy host, three times:
+
+| Capture | Encoding | Decoding | Rebuilding the chains | The new snapshot |
+|---|---|---|---|---|
+| 2 to 23 ms | 0.14 to 0.27 s | 0.34 to 0.47 s | 6.1 to 7.5 s | 0.34 to 0.66 s |
+
+Not checked: that size on real processes, the producer scans of an old backup of a busy shard, and the file handling beyond the existing tests.

@@ -115,13 +115,13 @@ final class ShardRecoveryReports {
             + " access restore --accept-data-loss");
     if (report.getAddedTopicCount() > 0) {
       losses.add(
-          "The configs, the committed offsets and the last empty ranges of %d later topics: %s"
+          "The configs, the committed offsets and the last empty ranges of %d later topics, which now have neither retention nor compaction: %s"
               .formatted(
                   report.getAddedTopicCount(), String.join(", ", report.getAddedTopicNamesList())));
     }
     if (report.getUnnamedTopicCount() > 0) {
       losses.add(
-          "The names and configs of %d topics, now called %s"
+          "The names and configs of %d topics, which have neither retention nor compaction, and are now called %s"
               .formatted(
                   report.getUnnamedTopicCount(),
                   String.join(", ", report.getUnnamedTopicNamesList())));
@@ -130,6 +130,18 @@ final class ShardRecoveryReports {
       losses.add(
           "Records that only the disks of brokers %s hold. If these return, no such record is deleted."
               .formatted(report.getMissingBrokerIdsList()));
+    }
+    if (report.getUnlistedRangeCount() > 0) {
+      losses.add(
+          "Stored records of %d ranges, which seem deleted or were skipped by an earlier recovery. They are kept on disk, but not served: %s"
+              .formatted(
+                  report.getUnlistedRangeCount(),
+                  String.join(", ", report.getUnlistedRangeNamesList())));
+    }
+    if (report.getUncertainTransactionCount() > 0) {
+      losses.add(
+          "The commit of %d open transactions whose start or end may be missing from a range. If one is of version 1, read_committed consumers may not get its records there."
+              .formatted(report.getUncertainTransactionCount()));
     }
     if (report.getMissingSegmentCount() > 0) {
       losses.add(

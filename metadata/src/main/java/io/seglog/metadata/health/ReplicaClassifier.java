@@ -16,13 +16,26 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/** Classifies a replica by what gossip says about its broker. Thread-safe. */
-public record ReplicaClassifier(Membership membership, Clock clock, long gracePeriodNanos) {
+/**
+ * Classifies a replica by what gossip says about its broker. Thread-safe.
+ *
+ * @param absentStorageIds data directories that count as down before gossip says so
+ */
+public record ReplicaClassifier(
+    Membership membership, Clock clock, long gracePeriodNanos, Set<Long> absentStorageIds) {
   private static final MemberView<Set<String>> FAILED_DATACENTERS =
       new MemberView<>(MemberView.Scope.CONFIRMED_STATUS, ReplicaClassifier::findFailedDatacenters);
 
   public ReplicaClassifier(Membership membership, Clock clock, Settings settings) {
     this(membership, clock, settings.getValue(MetadataSettings.REPAIR_GRACE_PERIOD));
+  }
+
+  public ReplicaClassifier(Membership membership, Clock clock, long gracePeriodNanos) {
+    this(membership, clock, gracePeriodNanos, Set.of());
+  }
+
+  ReplicaClassifier withAbsentStorages(List<Long> storageIds) {
+    return new ReplicaClassifier(membership, clock, gracePeriodNanos, Set.copyOf(storageIds));
   }
 
   /** Returns whether any incarnation runs on the replica's data directory. */
@@ -41,10 +54,6 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
   boolean isRunningUnsuspected(BrokerIdentity replica) {
     return isRunning(replica)
         && matchesMember(replica, member -> member.liveness() == Liveness.ALIVE);
-  }
-
-  boolean isSuspected(BrokerIdentity replica) {
-    return matchesMember(replica, member -> member.liveness() == Liveness.SUSPECT);
   }
 
   public boolean isReadable(BrokerIdentity replica) {
@@ -135,6 +144,7 @@ public record ReplicaClassifier(Membership membership, Clock clock, long gracePe
     return member != null
         && !membership.isLost(replica)
         && runsOn(member, replica)
+        && (absentStorageIds.isEmpty() || !absentStorageIds.contains(replica.getStorageId()))
         && predicate.test(member);
   }
 

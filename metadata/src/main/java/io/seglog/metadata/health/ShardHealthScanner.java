@@ -49,9 +49,6 @@ public final class ShardHealthScanner {
       lost = classifier.membership().isLost(replica);
       readable = classifier.isReadable(replica);
       runningUnsuspected = classifier.isRunningUnsuspected(replica);
-      if (classifier.isSuspected(replica)) {
-        health.addSuspectedBrokerIds(brokerId);
-      }
     }
   }
 
@@ -77,7 +74,8 @@ public final class ShardHealthScanner {
       ReplicaClassifier classifier,
       long nowMillis,
       Consumer<ShardHealth> callback) {
-    var scanner = new ShardHealthScanner(classifier);
+    var scanner =
+        new ShardHealthScanner(classifier.withAbsentStorages(request.getAbsentStorageIdsList()));
     scanner.health.setLeaderId(classifier.membership().getLocalMember().getBrokerId());
     scanner.counts.setTopicCount(topics.listTopics().size()).setRangeCount(topics.getRangeCount());
     var sealedCounts =

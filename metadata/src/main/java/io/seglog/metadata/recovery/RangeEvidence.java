@@ -33,6 +33,7 @@ final class RangeEvidence {
   private final long nowMillis;
   private final NavigableMap<Integer, List<Copy>> copiesByEpoch = new TreeMap<>();
   private final Map<Integer, SegmentInfo> knownByEpoch = new HashMap<>();
+  private final RecoveryGaps recoveryGaps;
 
   RangeEvidence(
       Range range,
@@ -52,6 +53,7 @@ final class RangeEvidence {
         copiesByEpoch.computeIfAbsent(copy.replica().getEpoch(), _ -> new ArrayList<>()).add(copy);
       }
     }
+    recoveryGaps = new RecoveryGaps(sourceEpoch, streamCopies().map(Copy::replica).toList());
   }
 
   Chain getSource() {
@@ -72,6 +74,12 @@ final class RangeEvidence {
 
   Stream<Copy> streamCopies() {
     return copiesByEpoch.values().stream().flatMap(List::stream);
+  }
+
+  /** Returns whether {@code replica} has offsets that an earlier recovery has skipped. */
+  boolean overlapsRecoveryGap(StoredReplica replica) {
+    return recoveryGaps.limitEndOffset(replica.getBaseOffset(), replica.getEndOffset())
+        < replica.getEndOffset();
   }
 
   /** Returns whether the replicas prove a committed change that the source lacks. */
@@ -143,7 +151,9 @@ final class RangeEvidence {
     // A successor's base offset is the applied end, which an uncommitted suffix may exceed.
     long nextBaseOffset = Long.MAX_VALUE;
     for (SegmentInfo segment : segments.reversed()) {
-      long endOffset = Math.min(segment.getEndOffset(), nextBaseOffset);
+      long endOffset =
+          recoveryGaps.limitEndOffset(
+              segment.getBaseOffset(), Math.min(segment.getEndOffset(), nextBaseOffset));
       nextBaseOffset = Math.min(nextBaseOffset, segment.getBaseOffset());
       if (endOffset > segment.getBaseOffset()
           || Objects.equals(segment, knownByEpoch.get(segment.getEpoch()))) {
@@ -213,8 +223,10 @@ final class RangeEvidence {
   private List<SegmentInfo> listNewOutputs() {
     return copiesByEpoch.headMap(0).entrySet().stream()
         .filter(entry -> !knownByEpoch.containsKey(entry.getKey()))
-        .filter(
-            entry -> entry.getValue().stream().map(Copy::replica).anyMatch(RangeEvidence::isWhole))
+        .filter(entry ->
+            entry.getValue().stream()
+                .map(Copy::replica)
+                .anyMatch(replica -> isWhole(replica) && !overlapsRecoveryGap(replica)))
         .map(entry -> describeCopies(entry.getKey()))
         .toList();
   }

@@ -84,6 +84,9 @@ public final class ShardRebuilder {
         .forEach(rangeId -> foundRangeCounts.put(rangeId.getTopicId(), rangeId.index() + 1));
     new TopicAdopter(state, recovered, inputs.shard(), report)
         .addUnknownTopics(foundRangeCounts.keySet(), inventory.getNamesByTopic());
+    if (source.isBackup()) {
+      protectDeletedTopics();
+    }
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
     boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
     // No survivor can prove that it received the last commit, which may have opened a segment.
@@ -116,6 +119,12 @@ public final class ShardRebuilder {
     recordsEndingInGap.forEach(
         record -> ProducerReplay.updateTransactions(record, SealedTransactions::applyGap));
     rangesByTopic.forEach(recovered::replaceRanges);
+    report.setUncertainTransactionCount(
+        rangesByTopic.values().stream()
+            .flatMap(List::stream)
+            .flatMap(record -> record.getTransactions().getOpenEntriesList().stream())
+            .filter(entry -> entry.getNumberIsMinimum() || entry.getPrecedesGap())
+            .count());
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
   }
 
@@ -191,7 +200,7 @@ public final class ShardRebuilder {
       Chain chain = builder.buildChain(topic.getFirstEpoch());
       ranges.add(recovered.encodeRange(getRange(topic, index), chain));
       planProducerReplay(topic.getId().getRangeId(index), ranges.getLast(), evidence, chain);
-      protectUnlistedRecords(evidence, chain);
+      protectUnlistedRecords(topic.getName() + "/" + index, evidence, chain);
       countSegments(evidence, chain);
       report.setGapRangeCount(report.getGapRangeCount() + (builder.hasNewGap() ? 1 : 0));
     }
@@ -233,20 +242,51 @@ public final class ShardRebuilder {
   }
 
   /** Keeps a replica with offsets that no readable segment covers, also if it seems deleted. */
-  private void protectUnlistedRecords(RangeEvidence evidence, Chain chain) {
+  private void protectUnlistedRecords(String rangeName, RangeEvidence evidence, Chain chain) {
     List<SegmentInfo> unreadable =
         chain.sealed().stream().filter(segment -> !lists.isReadable(segment)).toList();
-    evidence
-        .streamCopies()
-        .filter(copy ->
-            (copy.replica().getBaseOffset() < copy.replica().getEndOffset()
-                    && copy.replica().getEndOffset() <= chain.startOffset())
-                || unreadable.stream()
-                    .anyMatch(segment ->
-                        segment.getEpoch() != copy.replica().getEpoch()
-                            && segment.getBaseOffset() < copy.replica().getEndOffset()
-                            && copy.replica().getBaseOffset() < segment.getEndOffset()))
-        .forEach(copy -> unexaminedIds.add(copy.storage().getStorageId()));
+    protectCopies(
+        rangeName,
+        evidence
+            .streamCopies()
+            .filter(copy ->
+                (hasRecords(copy) && copy.replica().getEndOffset() <= chain.startOffset())
+                    || evidence.overlapsRecoveryGap(copy.replica())
+                    || unreadable.stream()
+                        .anyMatch(segment ->
+                            segment.getEpoch() != copy.replica().getEpoch()
+                                && segment.getBaseOffset() < copy.replica().getEndOffset()
+                                && copy.replica().getBaseOffset() < segment.getEndOffset()))
+            .toList());
+  }
+
+  /** A recovery since the backup may have revived a topic that counts as deleted or replaced. */
+  private void protectDeletedTopics() {
+    foundRangeCounts.forEach((topicId, rangeCount) -> {
+      if (state.getTopics().resolveTopic(topicId.toKey()).isFailure()) {
+        for (int index = 0; index < rangeCount; index++) {
+          protectCopies(
+              topicId + "/" + index,
+              inventory.listCopies(topicId.getRangeId(index)).stream()
+                  .filter(ShardRebuilder::hasRecords)
+                  .toList());
+        }
+      }
+    });
+  }
+
+  private void protectCopies(String rangeName, List<Copy> copies) {
+    copies.forEach(copy -> unexaminedIds.add(copy.storage().getStorageId()));
+    if (!copies.isEmpty()) {
+      report.setUnlistedRangeCount(report.getUnlistedRangeCount() + 1);
+      if (report.getUnlistedRangeNamesCount() < TopicAdopter.MAX_REPORTED_NAME_COUNT) {
+        report.addUnlistedRangeNames(rangeName);
+      }
+    }
+  }
+
+  private static boolean hasRecords(Copy copy) {
+    return copy.replica().getBaseOffset() < copy.replica().getEndOffset();
   }
 
   private void countSegments(RangeEvidence evidence, Chain chain) {

@@ -23,7 +23,7 @@ record TopicAdopter(
     RecoveredState recovered,
     ShardInfo shard,
     ShardRecoveryReport.Builder report) {
-  private static final int MAX_REPORTED_NAME_COUNT = 100;
+  static final int MAX_REPORTED_NAME_COUNT = 100;
 
   /**
    * A name goes to its last topic. The epochs of a topic exceed all those of the earlier ones of

@@ -18,6 +18,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CheckReplica;
 import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.DeleteTopic;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ReplicaStatus;
@@ -102,16 +103,63 @@ class ShardRebuilderTest {
   @ParameterizedTest
   @ValueSource(strings = {"1:0-5@012", "1:0-5@023"})
   void takesNoMovedSegmentOfBackupForDeleted(String source) {
-    ShardState backup = createState(source);
-
-    ShardState state =
-        rebuildState(
-            new RecoverySource("a backup", /* mayLag= */ true, /* isBackup= */ true, () -> backup),
-            "1:0-5s@3 4:9-12s@3",
-            "014",
-            1);
+    ShardState state = rebuildState(createBackup(source), "1:0-5s@3 4:9-12s@3", "014", 1);
 
     assertThat(formatChain(state)).startsWith("0 1:0-5@").contains(" 4:9-12@3 ");
+  }
+
+  /** That recovery ended the range at offset 5, and the disks with later records have returned. */
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          all disks returned | 1:0-5@0 1:0-8s@12 2:8-9s@123 1000001:G5-G7s@045 | - | 0 1:0-5@012 1000001:G5-G7@045 end=G7
+          one disk returned  | 1:0-5@0 1:0-8s@1 1000001:G5-G7s@045             | 2 | 0 1:0-5@012? 1000001:G5-G7@045 end=G7
+          empty successor    | 1:0-5@0 1:0-8s@12 1000001:G5-G5@045             | - | 0 1:0-5@012 end=G5
+          output in the gap  | 1:0-5s@012 -1:0-9s@123 1000001:G5-G7s@045       | - | 0 1:0-5@012 1000001:G5-G7@045 end=G7
+          """)
+  void keepsGapOfRecoveryThatFollowsBackup(
+      String name, String replicas, String missingIds, String expected) {
+    ShardState state = rebuildState(createBackup("1:0-@012"), replicas, missingIds, 2);
+
+    assertThat(formatChain(state)).isEqualTo(expected);
+    assertThat(state.getGeneration().getUnexaminedStorageIdsList()).contains(101L);
+    assertThat(state.getGeneration().getReport().getUnlistedRangeNamesList())
+        .containsExactly("events/0");
+  }
+
+  @Test
+  void takesNoLostSegmentAfterRecoveryForItsGap() {
+    ShardState state =
+        rebuildState(createBackup("1:0-@012"), "1:0-5s@0 1000002:G9-G12s@0", "123", 2);
+
+    assertThat(formatChain(state)).startsWith("0 1:0-5@01?2? 2:5-9@");
+    assertThat(state.getGeneration().getReport().getUnlistedRangeCount()).isZero();
+  }
+
+  @Test
+  void reportsStoredRecordsBeforeNewStartOffset() {
+    ShardState state = rebuildState(createBackup("1:0-5@012"), "1:0-5s@01 3:9-12s@345", "2", 1);
+
+    assertThat(formatChain(state)).startsWith("9 ");
+    assertThat(state.getGeneration().getReport().getUnlistedRangeNamesList())
+        .containsExactly("events/0");
+  }
+
+  /** A recovery from an older source has revived the topic that the backup knows as deleted. */
+  @Test
+  void keepsAndReportsRecordsOfTopicThatBackupHasDeleted() {
+    RecoverySource backup = createBackup("1:0-5@012");
+    var delete = DeleteTopic.newBuilder().setTopicId(TOPIC_ID.toKey()).setRequestId(1);
+    ShardState source = backup.stateLoader().get();
+    assertThat(applyOperation(source, Operation.newBuilder().setDeleteTopic(delete).build()))
+        .matches(Result::isSuccess);
+
+    ShardState state = rebuildState(backup, "1000001:5-7@345", "-", 2);
+
+    assertThat(state.getGeneration().getUnexaminedStorageIdsList()).contains(103L, 104L, 105L);
+    assertThat(state.getGeneration().getReport().getUnlistedRangeCount()).isOne();
   }
 
   @Test
@@ -233,6 +281,11 @@ class ShardRebuilderTest {
         .setRange(RANGE_ID.toKey())
         .setReplicas(list.build().toByteString())
         .build();
+  }
+
+  private static RecoverySource createBackup(String segments) {
+    ShardState state = createState(segments);
+    return new RecoverySource("a backup", /* mayLag= */ true, /* isBackup= */ true, () -> state);
   }
 
   private static ShardState createState(String segments) {

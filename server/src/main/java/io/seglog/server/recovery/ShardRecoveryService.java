@@ -5,13 +5,14 @@ import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.hosting.GenerationInstaller;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.Topic;
+import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GetShardHealth;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
@@ -35,6 +36,8 @@ import java.util.stream.Stream;
 public final class ShardRecoveryService {
   /** Outlasts an election. */
   private static final long QUORUM_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ControlLoop control;
   private final MembershipService membership;
@@ -126,26 +129,28 @@ public final class ShardRecoveryService {
       call.sendFailure(check.getFailure());
       return;
     }
+    readHealth(
+        GetShardHealth.newBuilder().setShardId(shardId),
+        result -> {
+          if (result.isSuccess()) {
+            describeRunningShard(call, result.getValue());
+          } else {
+            ShardSurvey.surveyMembers(
+                control.rpc(),
+                membership,
+                SurveyShardRequest.newBuilder().setShardId(shardId).build(),
+                Result.forwardFailure(call::sendResult, survey -> advanceRecovery(call, survey)));
+          }
+        });
+  }
+
+  private void readHealth(GetShardHealth.Builder request, Consumer<Result<ShardHealth>> callback) {
     control
         .router()
         .submitOperation(
-            Operation.newBuilder()
-                .setGetShardHealth(GetShardHealth.newBuilder().setShardId(shardId))
-                .build(),
+            Operation.newBuilder().setGetShardHealth(request).build(),
             QUORUM_TIMEOUT_NANOS,
-            result -> {
-              if (result.isSuccess()) {
-                call.sendResult(
-                    describeRunningShard(call.getRequest(), result.getValue().getShardHealth()));
-              } else {
-                ShardSurvey.surveyMembers(
-                    control.rpc(),
-                    membership,
-                    SurveyShardRequest.newBuilder().setShardId(shardId).build(),
-                    Result.forwardFailure(
-                        call::sendResult, survey -> advanceRecovery(call, survey)));
-              }
-            });
+            result -> callback.accept(result.map(OperationResult::getShardHealth)));
   }
 
   private Result<Empty> checkBackup(RecoverShardRequest request) {
@@ -155,32 +160,61 @@ public final class ShardRecoveryService {
         : Result.DONE;
   }
 
-  private Result<RecoverShardResponse> describeRunningShard(
-      RecoverShardRequest request, ShardHealth health) {
+  private void describeRunningShard(
+      RpcCall<RecoverShardRequest, RecoverShardResponse> call, ShardHealth health) {
+    int shardId = call.getRequest().getShardId();
     int generation = health.getGeneration().getNumber();
-    if (generation <= request.getKnownGeneration()) {
-      return Result.ofFailure(
+    List<Integer> missingIds = health.getGeneration().getReport().getMissingBrokerIdsList();
+    if (generation <= call.getRequest().getKnownGeneration()) {
+      call.sendFailure(
           ErrorCode.INVALID_REQUEST,
           "shard %d has a quorum%s, so it needs no recovery"
               .formatted(
-                  request.getShardId(),
-                  generation == 0 ? "" : " in the recovered generation " + generation));
+                  shardId, generation == 0 ? "" : " in the recovered generation " + generation));
+    } else if (missingIds.isEmpty()) {
+      call.sendResponse(describeHealth(health));
+    } else {
+      // The gossip of the shard's leader may not even suspect a broker that the recovery missed.
+      listAbsentStorageIds(
+          missingIds,
+          storageIds ->
+              readHealth(
+                  GetShardHealth.newBuilder()
+                      .setShardId(shardId)
+                      .addAllAbsentStorageIds(storageIds),
+                  result -> call.sendResult(result.map(ShardRecoveryService::describeHealth))));
     }
-    // The health counts the replicas of a suspected broker as available, by the leader's gossip.
-    List<Integer> missingIds = health.getGeneration().getReport().getMissingBrokerIdsList();
-    if (missingIds.stream().anyMatch(health.getSuspectedBrokerIdsList()::contains)
-        || missingIds.stream()
-            .flatMap(brokerId -> Stream.ofNullable(membership.findMember(brokerId)))
-            .anyMatch(member -> member.liveness() == Liveness.SUSPECT)) {
-      return Result.ofValue(describeWork("waiting for the failure detector"));
-    }
-    return Result.ofValue(
-        RecoverShardResponse.newBuilder()
-            .setGeneration(health.getGeneration())
-            .addAllStalledRanges(health.getStalledRangesList())
-            .addAllLostSegmentRanges(health.getLostSegmentRangesList())
-            .setUnreadableSegmentCount(health.getCounts().getUnreadableCount())
-            .build());
+  }
+
+  /** Lists the data directories of those {@code brokerIds} that are dead or do not answer. */
+  private void listAbsentStorageIds(List<Integer> brokerIds, Consumer<List<Long>> callback) {
+    FanOut.<Member, Optional<Long>>collectValues(
+        brokerIds.stream().flatMap(id -> Stream.ofNullable(membership.findMember(id))).toList(),
+        (member, done) -> {
+          Optional<Long> storageId = Optional.of(member.identity().getStorageId());
+          if (member.isDead()) {
+            done.accept(storageId);
+          } else {
+            control
+                .rpc()
+                .call(
+                    Endpoint.ofControlLoop(member.info()),
+                    ClientMethods.PING,
+                    Empty.getDefaultInstance(),
+                    PING_TIMEOUT_NANOS,
+                    result -> done.accept(result.isSuccess() ? Optional.empty() : storageId));
+          }
+        },
+        results -> callback.accept(results.stream().flatMap(Optional::stream).toList()));
+  }
+
+  private static RecoverShardResponse describeHealth(ShardHealth health) {
+    return RecoverShardResponse.newBuilder()
+        .setGeneration(health.getGeneration())
+        .addAllStalledRanges(health.getStalledRangesList())
+        .addAllLostSegmentRanges(health.getLostSegmentRangesList())
+        .setUnreadableSegmentCount(health.getCounts().getUnreadableCount())
+        .build();
   }
 
   private void advanceRecovery(

@@ -8,6 +8,7 @@ import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TransactionKey;
@@ -53,7 +54,7 @@ class TransactionRecoveryTest {
     sendValues(producer, "trimmed", "undecided");
     long startOffset = trimToLastSegment();
 
-    recoverShards(backup);
+    assertThat(recoverShards(backup).getFirst().getReport().getUncertainTransactionCount()).isOne();
 
     assertThat(cluster.readCommittedValues(TOPIC, startOffset)).isEmpty();
     assertThat(producer.endTransaction(true)).as("commit of hidden records").isNotEqualTo(NONE);
@@ -188,17 +189,19 @@ class TransactionRecoveryTest {
   }
 
   /** Destroys the Raft files of all voters of the shards at once. */
-  private void recoverShards(ShardBackup... backups) {
+  private List<ShardGeneration> recoverShards(ShardBackup... backups) {
     RaftFileLoss.destroyRaftFiles(
         Stream.of(backups)
             .flatMap(backup -> listVoters(getShard(backup.header().getShardId())))
             .distinct()
             .toList());
     cluster.shards.runSeconds(5);
-    for (ShardBackup backup : backups) {
-      backup.recoverShard(getShard(backup.header().getShardId()));
-    }
+    List<ShardGeneration> generations =
+        Stream.of(backups)
+            .map(backup -> backup.recoverShard(getShard(backup.header().getShardId())))
+            .toList();
     cluster.shards.awaitHealth();
+    return generations;
   }
 
   private Stream<SimulatedBroker> listVoters(ShardInfo shard) {

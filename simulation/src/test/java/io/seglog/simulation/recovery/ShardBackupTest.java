@@ -9,6 +9,7 @@ import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.Segments;
 import io.seglog.protocol.ShardBackups;
+import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ManageBrokerRequest;
@@ -217,6 +218,64 @@ class ShardBackupTest {
     fixture.appendRecords(TOPIC, 2, 20);
     fixture.verifyAllRecords();
     assertThat(fixture.acknowledgedIds.keySet()).allMatch(position -> position.offset() < 80);
+  }
+
+  @Test
+  void servesRecordsAroundGapOfEarlierRecoveryAfterItsMissingDisksReturn() {
+    var fixture = new RecoveryFixture(SEED, 6);
+    fixture.createTopic(TOPIC, 12, SMALL_SEGMENTS);
+    fixture.appendRecords(TOPIC, 12, 2);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    List<SimulatedBroker> missing = fixture.listMajority();
+    fixture.isolateMinority();
+    fixture.appendRecords(TOPIC, 12, 10);
+    missing.forEach(broker -> broker.getMachine().killProcess());
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.runSeconds(20);
+    fixture.recoverShard();
+    missing.forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(30);
+    fixture.restartProducer();
+    fixture.appendRecords(TOPIC, 12, 2);
+    Set<Position> expected = fixture.verifyRecords(Set.of()).keySet();
+    Set<Position> stored = fixture.findStoredPositions(fixture.cluster.getBrokers());
+    assertThat(stored.size()).isGreaterThan(expected.size());
+    ShardInfo shard = fixture.getShard();
+    fixture.destroyRaftFiles(fixture.cluster.getBrokers());
+
+    ShardRecoveryReport report = backup.recoverShard(shard).getReport();
+
+    assertThat(report.getMissingSegmentCount()).isZero();
+    assertThat(report.getUnlistedRangeCount()).isPositive();
+    fixture.resumeCleanup(/* deletesUnlisted= */ false);
+    fixture.runSeconds(60);
+    fixture.verifyRecords(expected);
+    assertThat(fixture.findStoredPositions(fixture.cluster.getBrokers())).containsAll(stored);
+  }
+
+  @Test
+  void deletesNoRecordOfLaterTopicsAfterCleanupResumes() {
+    RecoveryFixture fixture = createFixture(5);
+    fixture.<Map<String, String>>requireSuccess(callback ->
+        fixture.admin.changeClusterSettings(
+            ClusterSetting.Kind.TOPIC_DEFAULT,
+            Map.of("retention.bytes", "1", "retention.ms", "1000"),
+            Set.of(),
+            callback));
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.createTopic(
+        "later", 2, Map.of("segment.bytes", "8192", "retention.bytes", "-1", "retention.ms", "-1"));
+    fixture.createTopic("compacted", 2, RecoveryFixture.COMPACTED_SEGMENTS);
+    appendKeyedRecords(fixture);
+    Set<Position> expected = fixture.verifyRecords(Set.of()).keySet();
+    ShardInfo shard = fixture.getShard();
+    fixture.destroyRaftFiles(fixture.listVoters());
+
+    backup.recoverShard(shard);
+    fixture.resumeCleanup(/* deletesUnlisted= */ false);
+    fixture.runSeconds(120);
+
+    fixture.verifyRecords(expected);
   }
 
   @Test

@@ -1,10 +1,10 @@
 package io.seglog.simulation.recovery;
 
 import static io.seglog.simulation.recovery.RecoveryFixture.SMALL_SEGMENTS;
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
+import io.seglog.membership.MembershipSettings;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
@@ -12,15 +12,14 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.Segments;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.DeleteReplicasRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.GroupTopic;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
@@ -30,6 +29,7 @@ import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.ShardInventoryRequest;
 import io.seglog.protocol.message.ShardRecoveryReport;
 import io.seglog.replication.recovery.ShardInventoryService;
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.server.Broker;
@@ -37,12 +37,15 @@ import io.seglog.server.recovery.ShardRecovery.Step;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.recovery.RecoveryFixture.Position;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardRecoveryTest {
   private static final long SEED = Long.getLong("simulation.seed", 1);
@@ -115,25 +118,39 @@ class ShardRecoveryTest {
     fixture.appendRecords("fresh", 6, 2);
   }
 
-  @Test
-  void reportsSuspectedBrokerWhoseSegmentsCountAsAvailable() {
-    RecoveryFixture fixture = createFixture(3);
-    SimulatedBroker follower = fixture.listVoters().getLast();
-    Broker leader = fixture.listVoters().getFirst().findInstance().orElseThrow();
-    follower.getMachine().cutPower();
+  /** With the long gossip interval, the recovery ends before any broker is declared dead. */
+  @ParameterizedTest(name = "gossipInterval={0}")
+  @ValueSource(strings = {"150ms", "5s"})
+  void reportsRangeOfMissingBrokersWhateverGossipSays(String gossipInterval) {
+    var fixture =
+        new RecoveryFixture(
+            SEED,
+            5,
+            Settings.DEFAULTS.withValue(MembershipSettings.GOSSIP_INTERVAL, gossipInterval));
+    fixture.createTopic(TOPIC, 12, Map.of());
+    fixture.appendRecords(TOPIC, 12, 1);
+    List<Integer> voterIds = fixture.getShard().getVoterIdsList();
+    List<SimulatedBroker> lost =
+        fixture.describeTopic(TOPIC).ranges().stream()
+            .map(range ->
+                range.segments().getLast().getReplicasList().stream()
+                    .map(BrokerIdentity::getBrokerId)
+                    .toList())
+            .filter(ids -> ids.stream().filter(voterIds::contains).count() == 2)
+            .findFirst()
+            .orElseThrow()
+            .stream()
+            .map(id -> fixture.cluster.findBroker(id).orElseThrow())
+            .toList();
+    lost.forEach(SimulatedBroker::wipeDisk);
+    var results = new ArrayList<Result<RecoverShardResponse>>();
+
+    fixture.startRecovery(fixture.admin, 0, results::add);
     fixture.simulator.runUntil(
-        () ->
-            requireNonNull(leader.controlLoop().membership().findMember(follower.getId()))
-                    .liveness()
-                == Liveness.SUSPECT,
-        Duration.ofSeconds(30));
+        () -> results.stream().anyMatch(RecoveryFixture::isComplete), Duration.ofMinutes(2));
 
-    Result<OperationResult> result =
-        fixture.submitOperation(
-            Operation.newBuilder().setGetShardHealth(GetShardHealth.getDefaultInstance()));
-
-    assertThat(result.getValue().getShardHealth().getSuspectedBrokerIdsList())
-        .containsOnly(follower.getId());
+    assertThat(results.getLast().getValue().getStalledRangesList())
+        .anyMatch(range -> range.getAwaitedBrokerIdsCount() == 3);
   }
 
   @Test
