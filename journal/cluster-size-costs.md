@@ -39,6 +39,7 @@ still merges one answer per group of 64. Segment ages already had a jitter. Gray
 | Start of 4,000 | 39% | Each tick with a new member rebuilt the placement rings | As for the expansion |
 | Expansion of 4,000 | 81%; the first 4.4 virtual seconds took 12 minutes | After each arriving record, a data loop rebuilt the rings, the failure domains and the set of its pair's initial brokers | Additions are admitted in batches from 500 members, and a rebuild makes no lookup per live member. Checked at 1,000; not rerun at 4,000. |
 | Creating 400,000 topics | 8% | Every Raft message found its shard in a skip list | A hash map |
+| Rack loss | 5% | Each suspicion made every broker compute its relay group again | A topology view |
 | 15 s after the start | About 50% | Anti-entropy: every broker changes its record once after the initialization, and each exchange computes 512 checksums over all members | None. It is bounded per broker, and ends: the idle phase took 18 ms of CPU per second, and the later one with traffic 12 ms. |
 
 The shard map's index is still rebuilt by the first read after a change, which took 13% of the initialization. A repair destination is still chosen by a pass over all members.

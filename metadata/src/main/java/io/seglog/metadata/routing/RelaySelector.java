@@ -1,6 +1,7 @@
 package io.seglog.metadata.routing;
 
 import io.seglog.membership.Member;
+import io.seglog.membership.MemberView;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Hashes;
 import io.seglog.protocol.message.BrokerInfo;
@@ -24,6 +25,14 @@ final class RelaySelector {
 
   /** Limits the cost of regrouping, which is linear in the cluster size. */
   private static final long REGROUP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final MemberView<List<Integer>> LOCAL_GROUP =
+      new MemberView<>(
+          MemberView.Scope.TOPOLOGY,
+          table ->
+              computeGroup(
+                  table.getLocalMember().info(),
+                  table.listMembers().stream().map(Member::info).toList()));
 
   private final Membership membership;
   private final Clock clock;
@@ -94,11 +103,10 @@ final class RelaySelector {
     if (membersChanged && clock.getNanoTime() - nextRegroupNanos >= 0) {
       membersChanged = false;
       nextRegroupNanos = clock.getNanoTime() + REGROUP_INTERVAL_NANOS;
-      List<BrokerInfo> brokers = membership.listMembers().stream().map(Member::info).toList();
       groupIds =
-          brokers.size() < minBrokerCount
+          membership.getMemberCount() < minBrokerCount
               ? List.of()
-              : computeGroup(membership.getLocalMember().info(), brokers);
+              : membership.getView(LOCAL_GROUP);
     }
   }
 }
