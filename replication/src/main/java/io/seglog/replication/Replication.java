@@ -15,7 +15,7 @@ import io.seglog.protocol.message.RecoverRequest;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentDescription;
 import io.seglog.protocol.message.SegmentInfo;
-import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.follower.FollowerReplicas;
 import io.seglog.replication.leader.LeaderTable;
 import io.seglog.replication.leader.RecentSeals;
@@ -50,7 +50,7 @@ public final class Replication {
   private final SealedSegmentSalvager salvager;
   private final LocalReplicas localReplicas = new LocalReplicas();
 
-  public Replication(DataLoopContext loop, Host host, Disk disk, RecentTenants brokerTenants) {
+  public Replication(DataLoopContext loop, Host host, Disk disk, BrokerTenants brokerTenants) {
     context = PeerContext.create(loop, brokerTenants);
     followers = new FollowerReplicas(context, localReplicas);
     recoveries =

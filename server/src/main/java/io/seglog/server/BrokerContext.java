@@ -6,7 +6,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.StorageIdentity;
-import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.maintenance.RepairThrottles;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
@@ -39,7 +39,7 @@ public record BrokerContext(
     BrokerInfo info,
     boolean isNewStorage,
     RepairThrottles repairThrottles,
-    RecentTenants recentTenants,
+    BrokerTenants brokerTenants,
     MemoryBudget requestMemory,
     @Nullable BrokerSecurity security) {
 
@@ -90,7 +90,7 @@ public record BrokerContext(
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
         storage.getStorageId() == newStorageId,
         RepairThrottles.fromSettings(settings, environment.clock()),
-        new RecentTenants(),
+        new BrokerTenants(environment.clock().getNanoTime()),
         requestMemory,
         security);
   }

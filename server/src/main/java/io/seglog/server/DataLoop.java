@@ -75,7 +75,7 @@ public record DataLoop(
       DataLoopContext context) {
     BrokerRelay.registerHandler(context.rpc(), context.membership());
     var replication =
-        new Replication(context, broker.host(), broker.disk(), broker.recentTenants());
+        new Replication(context, broker.host(), broker.disk(), broker.brokerTenants());
     replication.watchShardGenerations(control.membership().getShardMap());
     replication.serveTransactions(
         control.transactions().createLoopResolver(context.rpc(), context.loopIndex()));

@@ -45,7 +45,7 @@ public final class AppendScheduler {
     /** Returns the write sequence through which every responsive replica has stored all batches. */
     long getReplicatedSequence();
 
-    /** Returns whether a recent or pending append has taken longer than {@code latencyNanos}. */
+    /** Returns whether the last or a pending append has taken longer than {@code latencyNanos}. */
     boolean exceedsLatency(long latencyNanos);
 
     boolean isBacklogged();
@@ -209,13 +209,12 @@ public final class AppendScheduler {
         pipeline.isBacklogged() || pipeline.exceedsLatency(congestion.getThresholdNanos());
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
     if (window == null) {
-      if (isCongested && sharing.isShared()) {
+      if (isCongested && sharing.isShared() && sharing.isDominated()) {
         pauseCounts.removeIdleSeries();
         window = new WindowController(clock, maxWindowCost);
         lastWaitNanos = nowNanos;
       }
     } else if (!sharing.isShared() || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {
-
       endLimits(nowNanos);
     }
     accountsByTenant.values().removeIf(Account::isIdle);

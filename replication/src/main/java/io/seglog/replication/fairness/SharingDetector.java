@@ -1,49 +1,56 @@
 package io.seglog.replication.fairness;
 
-import static io.seglog.replication.fairness.RecentTenants.CONGESTED_BIT;
-import static io.seglog.replication.fairness.RecentTenants.NONE;
-import static io.seglog.replication.fairness.RecentTenants.mergeSummaries;
+import static io.seglog.replication.fairness.BrokerTenants.CONGESTED_FLAG;
+import static io.seglog.replication.fairness.BrokerTenants.LIGHT_TENANT_FLAG;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.seglog.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Detects whether the appends that one loop leads share a broker with those of another, light
- * tenant, and whether such a broker is congested. That tenant may be led anywhere, so leaders and
- * followers exchange summaries of {@link RecentTenants}.
+ * Detects whether the appends that one loop leads share a broker with those of a light tenant, and
+ * whether such a broker is congested. That tenant may be led anywhere, so leaders send each {@link
+ * TenantReport} to their followers, which answer with the flags of their {@link BrokerTenants}.
  */
 public final class SharingDetector {
-  private final RecentTenants brokerTenants;
-  private final RecentTenants replicaTenants = new RecentTenants();
-  private final TenantRates ledRates = new TenantRates();
+  private static final long FOLLOWER_FLAG_LIFETIME_NANOS = SECONDS.toNanos(2);
 
-  // What has been recorded since the last tick.
-  private int followedSummary = NONE;
-  private int reportedSummary = NONE;
-  private boolean hasReportedCongestion;
+  private final Clock clock;
+  private final BrokerTenants brokerTenants;
+  private final LedTenants ledTenants = new LedTenants();
+  private @Nullable TenantReport report;
+  private long periodStartNanos;
 
-  private int brokerSummary = NONE;
+  /** The union of the followers' flags since the last tick. */
+  private int followerFlags;
+
+  private long followerLightTenantEndNanos;
   private boolean shared;
 
   /** All loops of a broker have the same {@code brokerTenants}, because they share its disk. */
-  public SharingDetector(RecentTenants brokerTenants) {
+  public SharingDetector(Clock clock, BrokerTenants brokerTenants) {
+    this.clock = clock;
     this.brokerTenants = brokerTenants;
+    periodStartNanos = clock.getNanoTime();
+    followerLightTenantEndNanos = periodStartNanos;
   }
 
-  /** Returns the summary for this loop's followers. */
-  public int getLedSummary() {
-    return ledRates.getLightSummary();
+  /** Returns the report for this loop's followers, which is a new instance for each period. */
+  public @Nullable TenantReport getReport() {
+    return report;
   }
 
-  /** Returns the summary for this loop's leaders, of all that its broker leads or follows. */
-  public int getBrokerSummary() {
-    return brokerSummary;
+  /** Returns the flags for this loop's leaders. */
+  public int getBrokerFlags() {
+    return brokerTenants.getFlags(clock.getNanoTime());
   }
 
-  public void recordLeaderSummary(int summary) {
-    followedSummary = mergeSummaries(followedSummary, summary);
+  public void recordLeaderReport(TenantReport leaderReport) {
+    brokerTenants.addReport(leaderReport, clock.getNanoTime());
   }
 
-  public void recordFollowerSummary(int summary) {
-    hasReportedCongestion |= (summary & CONGESTED_BIT) != 0;
-    reportedSummary = mergeSummaries(reportedSummary, summary & ~CONGESTED_BIT);
+  public void recordFollowerFlags(int flags) {
+    followerFlags |= flags;
   }
 
   /**
@@ -51,28 +58,36 @@ public final class SharingDetector {
    * overload the third without any effect on its own latency.
    */
   boolean onTick(boolean isLoopCongested, long nowNanos) {
-    ledRates.onTick(nowNanos);
-    int storedSummary =
-        brokerTenants.addSummary(mergeSummaries(getLedSummary(), followedSummary), nowNanos);
-    int lightSummary =
-        replicaTenants.addSummary(mergeSummaries(storedSummary, reportedSummary), nowNanos);
-    shared =
-        lightSummary != NONE
-            && mergeSummaries(lightSummary, ledRates.getSummary()) == RecentTenants.SEVERAL;
-    boolean isBrokerCongested = brokerTenants.addCongestion(isLoopCongested, nowNanos);
-    boolean isCongested = isBrokerCongested || hasReportedCongestion;
-    brokerSummary = storedSummary | (isBrokerCongested ? CONGESTED_BIT : 0);
-    followedSummary = NONE;
-    reportedSummary = NONE;
-    hasReportedCongestion = false;
-    return isCongested;
+    if (nowNanos - periodStartNanos >= BrokerTenants.PERIOD_NANOS) {
+      periodStartNanos = nowNanos;
+      TenantReport newReport = ledTenants.completePeriod();
+      if (newReport != null) {
+        report = newReport;
+        brokerTenants.addReport(newReport, nowNanos);
+      }
+    }
+    if (isLoopCongested) {
+      brokerTenants.recordCongestion(nowNanos);
+    }
+    if ((followerFlags & LIGHT_TENANT_FLAG) != 0) {
+      followerLightTenantEndNanos = nowNanos + FOLLOWER_FLAG_LIFETIME_NANOS;
+    }
+    int flags = brokerTenants.getFlags(nowNanos) | followerFlags;
+    followerFlags = 0;
+    shared = (flags & LIGHT_TENANT_FLAG) != 0 || nowNanos - followerLightTenantEndNanos < 0;
+    return (flags & CONGESTED_FLAG) != 0;
   }
 
   void recordAppend(String tenantName, long cost) {
-    ledRates.addCost(tenantName, cost);
+    ledTenants.addCost(tenantName, cost);
   }
 
   boolean isShared() {
     return shared;
+  }
+
+  /** Returns whether one tenant can be the cause of this loop's congestion. */
+  boolean isDominated() {
+    return ledTenants.isDominated();
   }
 }

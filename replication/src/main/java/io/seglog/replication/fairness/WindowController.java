@@ -95,7 +95,6 @@ final class WindowController {
   }
 
   private void completeInterval(long latencyNanos) {
-
     if (probing) {
       probing =
           --remainingProbeIntervalCount > 0

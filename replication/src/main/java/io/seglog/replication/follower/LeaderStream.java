@@ -13,6 +13,7 @@ import io.seglog.protocol.message.OpenReplica;
 import io.seglog.protocol.message.ResumeLinkResponse;
 import io.seglog.protocol.message.ResumedReplica;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.fairness.TenantReport;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.runtime.loop.CoalescedTask;
@@ -299,7 +300,8 @@ final class LeaderStream {
         replicas.applySeal(seal);
         receivedEntryCount++;
       }
-      case ReplicationFrames.TENANTS -> context.sharing().recordLeaderSummary(slot);
+      case ReplicationFrames.TENANTS ->
+          context.sharing().recordLeaderReport(TenantReport.readFrom(payload, slot));
       case ReplicationFrames.DETACH -> closeSlot(slot);
       case ReplicationFrames.PING -> {
         pingCount++;
@@ -425,7 +427,7 @@ final class LeaderStream {
     frame
         .writeLong(durableEntryCount)
         .writeLong(pingCount)
-        .writeInt(context.sharing().getBrokerSummary());
+        .writeInt(context.sharing().getBrokerFlags());
     for (SegmentId segmentId : unsentRejections) {
       Frames.writeMessage(frame, segmentId.toKey());
     }

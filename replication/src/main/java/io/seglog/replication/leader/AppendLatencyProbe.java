@@ -17,6 +17,8 @@ final class AppendLatencyProbe {
   private @Nullable PendingAppend overdueAppend;
 
   private long overdueStartNanos;
+  private long lastLatencyNanos;
+  private long lastEndNanos;
   private long maxLatencyNanos;
   private long maxLatencyEndNanos;
 
@@ -45,6 +47,8 @@ final class AppendLatencyProbe {
         overdueStartNanos = startNanos;
       }
       timedAppend = null;
+      lastLatencyNanos = latencyNanos;
+      lastEndNanos = nowNanos;
       if (latencyNanos >= maxLatencyNanos || nowNanos - maxLatencyEndNanos > WINDOW_NANOS) {
         maxLatencyNanos = latencyNanos;
         maxLatencyEndNanos = nowNanos;
@@ -52,9 +56,13 @@ final class AppendLatencyProbe {
     }
   }
 
-  /** As {@link #getRecentLatencyNanos}, but counts an append for as long as it is pending. */
-  long getUnboundedLatencyNanos() {
-    long recentNanos = getRecentLatencyNanos();
+  /**
+   * Returns the last sample if it is recent, or the age of an abandoned append that is pending. A
+   * standing queue delays each append, so the highest sample would be no evidence of one.
+   */
+  long getLastLatencyNanos() {
+    onProgress();
+    long recentNanos = clock.getNanoTime() - lastEndNanos > WINDOW_NANOS ? 0 : lastLatencyNanos;
     if (!isPending(overdueAppend)) {
       overdueAppend = null;
       return recentNanos;

@@ -7,7 +7,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.SegmentKey;
-import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.TenantReport;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
 import io.seglog.replication.peer.Timeouts;
@@ -75,7 +75,7 @@ final class LinkConnection {
   /** Ticks without an acknowledged entry, in which appends waited for this follower alone. */
   private long soleStallTicks;
 
-  private long announcementTick = -1;
+  private @Nullable TenantReport sentReport;
   private boolean throttling;
   private boolean established;
   private boolean closed;
@@ -180,7 +180,7 @@ final class LinkConnection {
         payload, ReplicationFrames.ACKNOWLEDGEMENT_HEADER_BYTES, "acknowledgement");
     long durableEntryCount = payload.readLong();
     long pingCount = payload.readLong();
-    context.sharing().recordFollowerSummary(payload.readInt());
+    context.sharing().recordFollowerFlags(payload.readInt());
     if (durableEntryCount > sentEntryCount) {
       throw new MalformedDataException(
           "durableEntryCount=%d exceeds sentEntryCount=%d"
@@ -207,12 +207,14 @@ final class LinkConnection {
     updateThrottling();
   }
 
-  /** Tells the follower which light tenants this loop leads, at most once per tick. */
+  /** Sends the loop's latest report of tenants, unless the follower has it. */
+  @SuppressWarnings("ReferenceEquality") // The reports of two periods may be equal.
   void announceTenants() {
-    int summary = context.sharing().getLedSummary();
-    if (announcementTick != context.ticker().getTick() && summary != RecentTenants.NONE) {
-      announcementTick = context.ticker().getTick();
-      startEntry(ReplicationFrames.TENANTS, summary, 0);
+    TenantReport report = context.sharing().getReport();
+    if (report != null && report != sentReport) {
+      sentReport = report;
+      report.writeTo(
+          startEntry(ReplicationFrames.TENANTS, report.costs().size(), report.getSizeBytes()));
     }
   }
 

@@ -4,7 +4,7 @@ import io.seglog.membership.MemberViews;
 import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.ReplicationSettings;
-import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.fairness.SharingDetector;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.DecayingCounter;
@@ -33,7 +33,7 @@ public record PeerContext(
   /** A window of as many operations as were recently answered keeps each near this latency. */
   private static final Duration SEAL_HALF_LIFE = Duration.ofMillis(300);
 
-  public static PeerContext create(DataLoopContext loop, RecentTenants brokerTenants) {
+  public static PeerContext create(DataLoopContext loop, BrokerTenants brokerTenants) {
     long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
     return new PeerContext(
         loop,
@@ -45,7 +45,7 @@ public record PeerContext(
             loop.environment().eventLoop(),
             loop.environment().clock(),
             loop.environment().eventLoop()::getLoad),
-        new SharingDetector(brokerTenants),
+        new SharingDetector(loop.environment().clock(), brokerTenants),
         new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
   }
 

@@ -19,8 +19,8 @@ import java.util.zip.CRC32C;
  *    COMMIT      i64 commitOffset
  *    START       i64 startOffset
  *    SOLE, DETACH, PING, PUBLISHED
- *    TENANTS     has the leader's summary of tenants as its slot
- * REPLICATE_ACKNOWLEDGEMENT: i64 durableEntryCount | i64 pingCount | i32 summary of tenants |
+ *    TENANTS     (i32 tenantKey | i32 cost), as many as its slot says
+ * REPLICATE_ACKNOWLEDGEMENT: i64 durableEntryCount | i64 pingCount | i32 sharing flags |
  *    SegmentKey of each rejection
  * </pre>
  *

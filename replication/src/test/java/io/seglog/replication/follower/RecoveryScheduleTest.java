@@ -6,7 +6,7 @@ import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
-import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
@@ -20,7 +20,7 @@ final class RecoveryScheduleTest {
 
   private final TestCluster cluster = new TestCluster(3);
   private final PeerContext context =
-      PeerContext.create(cluster.getBroker(1).getContext(), new RecentTenants());
+      PeerContext.create(cluster.getBroker(1).getContext(), new BrokerTenants(0));
 
   @Test
   void removesWaitingReplicasWhoseSoleMarkHasChanged() {

@@ -27,7 +27,7 @@ import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.RangeLeaders;
 import io.seglog.replication.Replication;
-import io.seglog.replication.fairness.RecentTenants;
+import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
@@ -144,7 +144,12 @@ public final class TestBroker {
             cluster.getShard().connectBroker(getId(), environment.eventLoop()),
             membership,
             new RingPlacement(membership, () -> membership.listMembers().size()));
-    replication = new Replication(context, process, getDisk(), new RecentTenants());
+    replication =
+        new Replication(
+            context,
+            process,
+            getDisk(),
+            new BrokerTenants(context.environment().clock().getNanoTime()));
     var acceptor = new RpcAcceptor(environment.eventLoop(), CLUSTER_ID, List.of(rpc, rpc));
     try {
       environment.network().listen(new Address(info.getHost(), PORT), acceptor::acceptConnection);

@@ -11,7 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Beside a flood, a light team's p99 at most triples, or stays below 25 ms. */
 class AppendShareTest {
@@ -189,9 +188,6 @@ class AppendShareTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a tenant counts as light if one loop leads little of it",
-      withExceptions = AssertionError.class)
   void neverLimitsTenantsThatAreEquallyBusyInAll() {
     limitDisks();
     for (String topic : List.of("first.events", "second.events")) {
@@ -201,6 +197,38 @@ class AppendShareTest {
       cluster.startFlood(topic, RANGE_COUNT, LARGE_VALUE_BYTES, 100);
     }
 
+    cluster.fixture.runSeconds(3);
+
+    assertThat(cluster.sumPauses()).isEmpty();
+  }
+
+  /** As on cold or starved brokers, every tenant has a low rate. */
+  @Test
+  void neverLimitsEqualTenantsOnSlowBrokers() {
+    List<String> topics = List.of("first.events", "second.events", "third.events");
+    topics.forEach(topic -> cluster.createTopic(topic, 24));
+    cluster
+        .getBrokers()
+        .forEach(broker -> broker.getMachine().getDisk().setBytesPerSecond(5_000_000));
+    topics.forEach(topic -> cluster.startFlood(topic, 24, 4 << 10, 100));
+
+    cluster.fixture.runSeconds(5);
+
+    assertThat(cluster.sumPauses()).isEmpty();
+  }
+
+  @Test
+  void neverLimitsEqualTenantsWhileBrokerFails() {
+    limitDisks();
+    List<String> topics =
+        List.of(
+            cluster.createTopicOn("first.", 0),
+            cluster.createTopicOn("second.", 1),
+            cluster.createTopicOn("third.", 2));
+    topics.forEach(topic -> cluster.startFlood(topic, 1, LARGE_VALUE_BYTES, 40));
+    cluster.fixture.runSeconds(2);
+
+    cluster.getBrokers().getFirst().getMachine().killProcess();
     cluster.fixture.runSeconds(3);
 
     assertThat(cluster.sumPauses()).isEmpty();

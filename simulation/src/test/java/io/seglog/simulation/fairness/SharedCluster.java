@@ -182,6 +182,9 @@ final class SharedCluster {
   Map<String, Long> sumPauses() {
     Map<String, Long> countsByTenant = new HashMap<>();
     for (SimulatedBroker broker : getBrokers()) {
+      if (!broker.getMachine().isProcessRunning()) {
+        continue;
+      }
       broker
           .getMachine()
           .getProcess()

@@ -1,0 +1,100 @@
+package io.seglog.replication.fairness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Sums the reports of all leaders whose appends one broker stores, and decides whether one of their
+ * tenants is <em>light</em>: under a quarter of the busiest one. Only such a tenant gains from
+ * limits. The rule has no absolute rate, because on a cold or starved broker all tenants are slow.
+ * Thread-safe.
+ */
+public final class BrokerTenants {
+  static final int LIGHT_TENANT_FLAG = 1;
+  static final int CONGESTED_FLAG = 2;
+  static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
+
+  private static final int MIN_RATE_RATIO = 4;
+
+  /** A newer tenant may not have reached its rate. */
+  private static final int MIN_PERIOD_COUNT = 4;
+
+  private static final long CONGESTION_LIFETIME_NANOS = MILLISECONDS.toNanos(200);
+
+  /** A tenant is known for this long, and stays light, because the limits then raise its rate. */
+  private static final long MEMORY_NANOS = SECONDS.toNanos(10);
+
+  private static final class Rate {
+    long periodCost;
+    long averageCost;
+
+    /** Falls slowly, and only while the tenant appends, so that a stall does not make it light. */
+    long peakCost;
+
+    int periodCount;
+    long lastAppendNanos;
+
+    void completePeriod(long nowNanos) {
+      averageCost = (averageCost + periodCost) / 2;
+      if (periodCost > 0) {
+        lastAppendNanos = nowNanos;
+        peakCost = Math.max(averageCost, peakCost - peakCost / 8);
+      }
+      periodCost = 0;
+      periodCount = Math.min(periodCount + 1, MIN_PERIOD_COUNT);
+    }
+  }
+
+  private final Map<Integer, Rate> ratesByKey = new HashMap<>();
+  private long periodStartNanos;
+  private volatile long lightTenantEndNanos;
+  private volatile long congestionEndNanos;
+
+  public BrokerTenants(long nowNanos) {
+    periodStartNanos = nowNanos;
+    lightTenantEndNanos = nowNanos;
+    congestionEndNanos = nowNanos;
+  }
+
+  int getFlags(long nowNanos) {
+    return (nowNanos - lightTenantEndNanos < 0 ? LIGHT_TENANT_FLAG : 0)
+        | (nowNanos - congestionEndNanos < 0 ? CONGESTED_FLAG : 0);
+  }
+
+  void recordCongestion(long nowNanos) {
+    congestionEndNanos = nowNanos + CONGESTION_LIFETIME_NANOS;
+  }
+
+  synchronized void addReport(TenantReport report, long nowNanos) {
+    if (nowNanos - periodStartNanos >= PERIOD_NANOS) {
+      completePeriod(nowNanos);
+    }
+    for (TenantReport.TenantCost entry : report.costs()) {
+      ratesByKey.computeIfAbsent(entry.tenantKey(), _ -> new Rate()).periodCost += entry.cost();
+    }
+  }
+
+  private void completePeriod(long nowNanos) {
+    if (nowNanos - periodStartNanos > MEMORY_NANOS) {
+      ratesByKey.clear();
+    }
+    periodStartNanos = nowNanos;
+    ratesByKey.values().forEach(rate -> rate.completePeriod(nowNanos));
+    ratesByKey.values().removeIf(rate -> nowNanos - rate.lastAppendNanos > MEMORY_NANOS);
+    long maxCost = 0;
+    for (Rate rate : ratesByKey.values()) {
+      maxCost = Math.max(maxCost, rate.averageCost);
+    }
+    for (Rate rate : ratesByKey.values()) {
+      long endNanos = rate.lastAppendNanos + MEMORY_NANOS;
+      if (rate.periodCount == MIN_PERIOD_COUNT
+          && MIN_RATE_RATIO * rate.peakCost < maxCost
+          && endNanos - lightTenantEndNanos > 0) {
+        lightTenantEndNanos = endNanos;
+      }
+    }
+  }
+}
