@@ -74,6 +74,7 @@ A shard of the design point, with 1.6 million segments and 55 MB, was not measur
 | Does the output say what is hidden? | It did not. It now names every range with stored records that are not served, and counts the transactions without a known start or end. |
 | A topic that the backup knows as deleted or replaced, and that an earlier recovery from an older source had revived | Its replicas were deletable at once. They are now kept and reported. |
 | Exit status 0 while a range waits | The result depended on the failure detector. The answering broker now pings the missing brokers, and the scan counts the silent ones as down, so the command waits for no gossip. The test uses a gossip interval of 5 s too. |
+| A later topic whose last ranges have no surviving replica | It kept its name with fewer ranges, so running keyed producers would have mapped their keys differently. `servesEveryStoredRecordAfterSurvivorsMissCleanup` showed it at seed 3012. A `RangeState` now has the range count, which the inventory reports with the name. |
 | A later topic under `retention.bytes=1` as the cluster's default | It lost no record after `resume-cleanup`, since defaults apply only to a creation. A compacted one stays readable, and is no longer compacted. The output now says so. |
 | A committed version 1 transaction without `BEGIN` and marker | Still hidden if another of its epoch aborted, because nothing tells the two apart. It is now counted in the output. |
 

@@ -82,6 +82,9 @@ The other shard refused nothing. Its slowest operation took 7 ms, or 0.76 s if a
 
 With whole brokers (`ShardOutageRefusalTest`), a Kafka Produce was refused after 1.5 to 2.0 s, and a native lookup after 4.0 to 4.7 s: its timeout of 3 s now limits only the start of an attempt.
 
+Both shards of `ColdStartTest` were split once while two thirds of the appends still waited. No client got an error, and the test's bounds on commands and reads held.
+Of 600 seeds of `bin/simulate`, half of them with relays, one failed, for a split beside two failed voters.
+
 By reading only:
 
 - A late lookup stays linearizable, since a waiter shares only a request that is sent after it arrived, at the origin and at the relay.

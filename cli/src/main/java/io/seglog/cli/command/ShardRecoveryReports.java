@@ -115,7 +115,7 @@ final class ShardRecoveryReports {
             + " access restore --accept-data-loss");
     if (report.getAddedTopicCount() > 0) {
       losses.add(
-          "The configs, the committed offsets and the last empty ranges of %d later topics, which now have neither retention nor compaction: %s"
+          "The configs and the committed offsets of %d later topics, which now have neither retention nor compaction: %s"
               .formatted(
                   report.getAddedTopicCount(), String.join(", ", report.getAddedTopicNamesList())));
     }

@@ -11,6 +11,7 @@ import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.StoredReplica;
 import io.seglog.protocol.message.StoredReplicaList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /** The replicas of one shard's topics that the examined data directories hold. */
 public final class ShardInventory {
@@ -43,7 +45,10 @@ public final class ShardInventory {
           .computeIfAbsent(RangeId.fromKey(entry.getRange()), _ -> new ArrayList<>(3))
           .add(new Entry(storage, entry.getReplicas()));
       if (entry.hasName()) {
-        namesByTopic.putIfAbsent(RangeId.fromKey(entry.getRange()).getTopicId(), entry.getName());
+        namesByTopic.merge(
+            RangeId.fromKey(entry.getRange()).getTopicId(),
+            entry.getName(),
+            BinaryOperator.maxBy(Comparator.comparingInt(ObservedTopicName::getRangeCount)));
       }
     }
   }

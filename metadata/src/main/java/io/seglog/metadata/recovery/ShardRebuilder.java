@@ -82,6 +82,11 @@ public final class ShardRebuilder {
         .filter(
             rangeId -> ShardIntervals.ownsHash(inputs.shard(), rangeId.getTopicId().getNameHash()))
         .forEach(rangeId -> foundRangeCounts.put(rangeId.getTopicId(), rangeId.index() + 1));
+    inventory
+        .getNamesByTopic()
+        .forEach((topicId, observed) ->
+            foundRangeCounts.computeIfPresent(
+                topicId, (_, count) -> Math.max(count, observed.getRangeCount())));
     new TopicAdopter(state, recovered, inputs.shard(), report)
         .addUnknownTopics(foundRangeCounts.keySet(), inventory.getNamesByTopic());
     if (source.isBackup()) {

@@ -302,6 +302,7 @@ public final class Topic {
         .setTopicName(name)
         .setConfig(config)
         .setTopicVersion(version)
+        .setTopicRangeCount(getRangeCount())
         .setTopicFirstEpoch(getFirstEpoch())
         .setDeleting(isDeleting());
   }

@@ -178,6 +178,7 @@ public final class ShardInventoryService {
                 .setName(state.getTopicName())
                 .setEpoch(state.getEpoch())
                 .setTopicFirstEpoch(state.getTopicFirstEpoch())
+                .setRangeCount(state.getTopicRangeCount())
                 .build());
   }
 

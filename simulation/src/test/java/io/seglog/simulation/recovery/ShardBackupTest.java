@@ -123,6 +123,29 @@ class ShardBackupTest {
     assertThat(fixture.verifyRecords(expected).keySet()).isEqualTo(expected);
   }
 
+  /** With fewer ranges, a keyed producer would send its keys to other ranges than before. */
+  @Test
+  void restoresUnwrittenRangesOfLaterAndGrownTopics() {
+    RecoveryFixture fixture = createFixture(12);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.createTopic("later", 16, Map.of());
+    fixture.alterTopic(TOPIC, 16, Map.of());
+    fixture.restartProducer();
+    fixture.appendRecords("later", 8, 1);
+    fixture.appendRecords(TOPIC, 8, 1);
+    ShardInfo shard = fixture.getShard();
+    fixture.destroyRaftFiles(fixture.listVoters());
+
+    backup.recoverShard(shard);
+
+    assertThat(fixture.listTopics())
+        .extracting(TopicSummary::getRangeCount)
+        .containsExactly(16, 16);
+    fixture.restartProducer();
+    fixture.appendRecords("later", 16, 1);
+    fixture.verifyAllRecords();
+  }
+
   @Test
   void usesNewerOfBackupAndSurvivor() {
     RecoveryFixture fixture = createFixture(7);
