@@ -44,6 +44,10 @@ still merges one answer per group of 64. Segment ages already had a jitter. Gray
 
 The shard map's index is still rebuilt by the first read after a change, which took 13% of the initialization. A repair destination is still chosen by a pass over all members.
 
+The run of 4,000 took 63 minutes, and preceded the changes of this table after its first row. Its stampede missed the goal of 3 s: 10,000 clients needed 4.8 s, and an unrelated append waited 2.8 s.
+Their first appends took 4.5 s without a failure, so I suspect the cost of 10,000 connections on one small leader. I did not trace it. In the run of 1,000 with batched admission, one of 128,000 appends
+during the expansion took 240 ms, also untraced.
+
 ## Fitting the simulation
 
 The study extrapolated 22 GB for the members alone, and sharing their messages between simulated brokers looked necessary. It was not: four listeners per broker each kept their own map of older members,
