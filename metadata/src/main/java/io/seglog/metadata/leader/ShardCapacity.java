@@ -62,8 +62,12 @@ final class ShardCapacity {
     return new ShardCapacity(settings, memory, hostedShards, shardIntervalEpoch);
   }
 
-  boolean exceedsSplitBound(long rangeCount, long sizeBytes) {
-    return rangeCount > splitRangeCount || sizeBytes > splitBytes;
+  long getSplitRangeCount() {
+    return splitRangeCount;
+  }
+
+  long getSplitBytes() {
+    return splitBytes;
   }
 
   /** Returns the heap of the topics with their ranges, segments and producer state. */
@@ -133,6 +137,11 @@ final class ShardCapacity {
 
   long computeMaxOffsetBytes() {
     return Math.min(computeShareBytes() / OFFSET_SHARE_DIVISOR, maxOffsetBytes);
+  }
+
+  /** Returns {@link #computeMaxOffsetBytes} of each half, until a voter moves after a split. */
+  long computeMaxOffsetBytesAfterSplit() {
+    return Math.min(computeShareBytes() / 2 / OFFSET_SHARE_DIVISOR, maxOffsetBytes);
   }
 
   /**

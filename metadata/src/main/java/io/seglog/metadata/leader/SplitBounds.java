@@ -3,7 +3,8 @@ package io.seglog.metadata.leader;
 import io.seglog.membership.ShardIntervals;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
-import io.seglog.metadata.state.TopicTable;
+import io.seglog.metadata.state.RangeMemory;
+import java.util.List;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Clock;
 import java.util.concurrent.TimeUnit;
@@ -13,6 +14,7 @@ final class SplitBounds {
   /** Without this share of the state in each half, one large topic would cause endless splits. */
   private static final int MIN_HALF_DIVISOR = 8;
 
+  private static final double MAX_EQUAL_HALF_SHARE = 9.0 / 16;
   private static final long SCAN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final ShardCapacity capacity;
@@ -29,36 +31,60 @@ final class SplitBounds {
   }
 
   boolean isExceeded(ShardInfo shard) {
-    TopicTable topics = state.getTopics();
-    if (!capacity.exceedsSplitBound(
-        topics.getRangeCount(),
-        ShardCapacity.estimateStateBytes(topics) + state.getOffsetBytes())) {
+    if (!exceedsRangeBound() && !exceedsByteBound()) {
       return false;
     }
     if (scannedEpoch != shard.getIntervalEpoch() || clock.getNanoTime() - nextScanNanos >= 0) {
       scannedEpoch = shard.getIntervalEpoch();
       nextScanNanos = clock.getNanoTime() + SCAN_INTERVAL_NANOS;
-      isDivisible = computeSmallerShare(shard) * MIN_HALF_DIVISOR >= 1;
+      isDivisible = checkHalves(ShardIntervals.computeMiddleHash(shard));
     }
     return isDivisible;
   }
 
-  /** Returns the share of the ranges and segments in the smaller half. */
-  private double computeSmallerShare(ShardInfo shard) {
-    long lowerCount = 0;
-    long upperCount = 0;
-    int middleHash = ShardIntervals.computeMiddleHash(shard);
+  private boolean exceedsRangeBound() {
+    return state.getTopics().getRangeCount() > capacity.getSplitRangeCount();
+  }
+
+  private boolean exceedsByteBound() {
+    return estimateSizeBytes() > capacity.getSplitBytes();
+  }
+
+  private long estimateSizeBytes() {
+    return ShardCapacity.estimateStateBytes(state.getTopics()) + state.getOffsetBytes();
+  }
+
+  /** Returns whether a split divides what exceeds a bound, and leaves room for the offsets. */
+  private boolean checkHalves(int middleHash) {
+    long lowerOffsetBytes = state.sumOffsetBytes(nameHash -> nameHash <= middleHash);
+    long lowerBytes = lowerOffsetBytes;
+    long lowerRangeCount = 0;
     for (Topic topic : state.getTopics().listTopics()) {
-      long count = topic.getRangeCount();
-      for (int index = 0; index < topic.getRangeCount(); index++) {
-        count += topic.getRange(index).getSealedSegmentCount();
-      }
       if (topic.getId().getNameHash() <= middleHash) {
-        lowerCount += count;
-      } else {
-        upperCount += count;
+        lowerRangeCount += topic.getRangeCount();
+        lowerBytes += topic.estimateHeapBytes(List.of());
+        for (int index = 0; index < topic.getRangeCount(); index++) {
+          lowerBytes += ShardCapacity.RANGE_SIZE_BYTES + RangeMemory.computeRangeBytes(topic.getRange(index));
+        }
       }
     }
-    return (double) Math.min(lowerCount, upperCount) / Math.max(1, lowerCount + upperCount);
+    boolean dividesExcess =
+        (exceedsRangeBound() && isDivided(lowerRangeCount, state.getTopics().getRangeCount()))
+            || (exceedsByteBound() && isDivided(lowerBytes, estimateSizeBytes()));
+    return dividesExcess && hasRoomForOffsets(lowerOffsetBytes);
+  }
+
+  private static boolean isDivided(long lowerSize, long totalSize) {
+    return Math.min(lowerSize, totalSize - lowerSize) * MIN_HALF_DIVISOR >= totalSize;
+  }
+
+  /**
+   * A half above its limit refuses groups and evicts stored members. Nearly equal halves are about
+   * as full as the shard is, which can gain capacity only by a split.
+   */
+  private boolean hasRoomForOffsets(long lowerOffsetBytes) {
+    long largerBytes = Math.max(lowerOffsetBytes, state.getOffsetBytes() - lowerOffsetBytes);
+    return largerBytes <= capacity.computeMaxOffsetBytesAfterSplit()
+        || largerBytes <= MAX_EQUAL_HALF_SHARE * (double) state.getOffsetBytes();
   }
 }

@@ -64,6 +64,14 @@ public final class GroupStateTable {
     return sizeBytes;
   }
 
+  /** Returns the size of the entries whose name hash passes {@code filter}. */
+  long sumSizeBytes(IntPredicate filter) {
+    return entries.values().stream()
+        .filter(entry -> filter.test(Operations.getNameHash(entry.getKey())))
+        .mapToLong(GroupStateEntry::getSizeBytes)
+        .sum();
+  }
+
   void writeTo(ShardRecord.Builder record) {
     record.setLastGroupStateWrite(lastWrite).setGroupStateCount(entries.size());
   }

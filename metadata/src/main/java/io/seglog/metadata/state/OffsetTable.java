@@ -88,6 +88,16 @@ final class OffsetTable {
     return entryBytes + startBytes + markers.getSizeBytes();
   }
 
+  /** Returns the size of the entries and markers whose name hash passes {@code filter}. */
+  long sumSizeBytes(IntPredicate filter) {
+    return markers.sumSizeBytes(filter)
+        + entriesByTopic.entrySet().stream()
+            .filter(topic -> filter.test(topic.getKey().getNameHash()))
+            .flatMap(topic -> topic.getValue().values().stream())
+            .mapToLong(entry -> entry.getSizeBytes() + entry.getStarts().getSizeBytes())
+            .sum();
+  }
+
   ResetMarkers getMarkers() {
     return markers;
   }

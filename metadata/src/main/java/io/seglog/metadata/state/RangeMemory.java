@@ -35,6 +35,11 @@ public final class RangeMemory {
     return idleTransactionalRangeCount;
   }
 
+  /** Returns the part of {@link #getTotalBytes} that {@code range} accounts for. */
+  public static long computeRangeBytes(Range range) {
+    return computeSegmentBytes(range) + range.getProducerStateBytes();
+  }
+
   void addRange(Range range) {
     idleTransactionalRangeCount += range.isIdleWithOpenTransaction() ? 1 : 0;
     segmentBytes += computeSegmentBytes(range);

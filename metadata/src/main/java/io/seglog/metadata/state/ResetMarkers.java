@@ -13,7 +13,9 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import io.seglog.metadata.operation.Operations;
 import java.util.stream.Stream;
 
 /**
@@ -46,6 +48,14 @@ final class ResetMarkers {
 
   long getSizeBytes() {
     return sizeBytes;
+  }
+
+  /** Returns the size of the markers whose name hash passes {@code filter}. */
+  long sumSizeBytes(IntPredicate filter) {
+    return recordsByKey.entrySet().stream()
+        .filter(entry -> filter.test(Operations.getNameHash(entry.getValue().getKey())))
+        .mapToLong(entry -> entry.getKey().estimateSizeBytes())
+        .sum();
   }
 
   Collection<ResetMarkerRecord> listRecords() {

@@ -40,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -175,6 +176,11 @@ public final class ShardState {
   /** Includes the group states, which use what the offsets leave of their limit. */
   public long getOffsetBytes() {
     return offsets.getSizeBytes() + groupStates.getSizeBytes();
+  }
+
+  /** Returns the part of {@link #getOffsetBytes} whose name hashes pass {@code filter}. */
+  public long sumOffsetBytes(IntPredicate filter) {
+    return offsets.sumSizeBytes(filter) + groupStates.sumSizeBytes(filter);
   }
 
   /** Applies the commands in order, and returns the result of each. */

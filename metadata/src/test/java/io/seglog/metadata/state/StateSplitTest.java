@@ -50,6 +50,9 @@ class StateSplitTest {
     parent.executeOperation(buildCommit(key, epoch, 1, buildOffset(0, 7)));
     RangeState expectedRange = parent.getRange(moved);
     long offsetBytes = parent.state.getOffsetBytes();
+    assertThat(List.of(PARENT, CHILD))
+        .map(shard -> parent.state.sumOffsetBytes(nameHash -> ShardIntervals.ownsHash(shard, nameHash)))
+        .containsExactly(0L, offsetBytes);
     long segmentBytes = parent.state.getTopics().getRangeMemory().getTotalBytes();
 
     splitState();

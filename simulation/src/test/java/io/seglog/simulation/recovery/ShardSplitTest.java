@@ -9,7 +9,10 @@ import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.TopicInfo;
+import org.junit.jupiter.params.provider.CsvSource;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RecoverShardResponse;
@@ -177,6 +180,53 @@ class ShardSplitTest {
 
     assertThat(listShards(fixture)).hasSizeBetween(4, 5);
     assertThat(fixture.listTopics()).hasSize(90);
+  }
+
+  /** Each split halves the limit for the offsets, which stay in one half. */
+  @ParameterizedTest
+  @CsvSource({"16384, 128KiB", "30, 32MiB"})
+  void acceptsGroupsOfTopicThatHasMostOffsets(int splitRangeCount, String splitBytes) {
+    var fixture =
+        new RecoveryFixture(
+            14,
+            3,
+            Settings.DEFAULTS
+                .withValue(MetadataSettings.STATE_BYTES, "1MiB")
+                .withValue(MetadataSettings.SPLIT_RANGES, splitRangeCount)
+                .withValue(MetadataSettings.SPLIT_BYTES, splitBytes)
+                .withValue(HostingSettings.SPLIT_INTERVAL, "1s"));
+    TopicInfo topic = fixture.createTopic("broadcast", 1, Map.of());
+    IntStream.range(0, 600).forEach(index -> addGroup(fixture, topic, "group-" + index));
+    createTopics(fixture, 40);
+
+    fixture.runSeconds(20);
+
+    assertThat(addGroup(fixture, topic, "new-group")).matches(Result::isSuccess);
+    assertThat(listShards(fixture)).hasSize(1);
+  }
+
+  @Test
+  void splitsByItselfOnlyWhileBytesAreInBothHalves() {
+    var fixture =
+        new RecoveryFixture(
+            15,
+            3,
+            Settings.DEFAULTS
+                .withValue(MetadataSettings.SPLIT_BYTES, "256KiB")
+                .withValue(HostingSettings.SPLIT_INTERVAL, "1s"));
+    createTopics(fixture, 20);
+    TopicInfo topic = fixture.createTopic("broadcast", 1, Map.of());
+    IntStream.range(0, 600).forEach(index -> addGroup(fixture, topic, "group-" + index));
+    fixture.runSeconds(20);
+    assertThat(listShards(fixture)).hasSize(1);
+
+    for (int index = 0; index < 20; index++) {
+      TopicInfo other = fixture.describeTopic("topic-" + index).info();
+      IntStream.range(0, 15).forEach(group -> addGroup(fixture, other, "group-" + group));
+    }
+    fixture.runSeconds(20);
+
+    assertThat(listShards(fixture)).hasSizeBetween(2, 3);
   }
 
   @Test
@@ -365,6 +415,12 @@ class ShardSplitTest {
     voter.getMachine().killProcess();
     fixture.runSeconds(2);
     return requireNonNull(leader.controlLoop().membership().getShardMap().findShard(0));
+  }
+
+  private static Result<OperationResult> addGroup(RecoveryFixture fixture, TopicInfo topic, String group) {
+    var advance = AdvanceGroupEpoch.newBuilder().setRequestId(1).setRetentionMillis(3_600_000);
+    advance.getKeyBuilder().setGroup(group).setTopicId(topic.getTopicId());
+    return fixture.submitOperation(Operation.newBuilder().setAdvanceGroupEpoch(advance));
   }
 
   private static void verifyTopics(RecoveryFixture fixture, List<String> names) {
