@@ -147,7 +147,7 @@ final class GroupDeleter {
                       result -> {
                         openEntries.forEach(this::closeEntry);
                         Result.<Empty, Boolean>forwardFailure(
-                                callback, _ -> deleteMarkers(entries, hasOffsets, callback))
+                                callback, _ -> deleteMarkers(name, entries, hasOffsets, callback))
                             .accept(result);
                       };
                   FanOut.<GroupTopicSummary, Empty>collectResults(
@@ -159,10 +159,23 @@ final class GroupDeleter {
                 }));
   }
 
+  /**
+   * One entry stands for all markers of a shard. After a split, its deletion reaches only one half,
+   * so this repeats until a listing has none.
+   */
   private void deleteMarkers(
-      List<GroupTopicSummary> entries, boolean hasOffsets, Consumer<Result<Boolean>> callback) {
+      String name,
+      List<GroupTopicSummary> entries,
+      boolean hasOffsets,
+      Consumer<Result<Boolean>> callback) {
+    List<GroupTopicSummary> markers =
+        entries.stream().filter(GroupTopicSummary::getIsResetMarker).toList();
+    if (markers.isEmpty()) {
+      callback.accept(Result.ofValue(hasOffsets));
+      return;
+    }
     FanOut.<GroupTopicSummary, OperationResult>collectResults(
-        entries.stream().filter(GroupTopicSummary::getIsResetMarker).toList(),
+        markers,
         (entry, done) ->
             context
                 .shards()
@@ -171,7 +184,16 @@ final class GroupDeleter {
                     Operation.newBuilder().setDeleteResetMarkers(entry.getKey()).build(),
                     ShardAccess.TIMEOUT_NANOS,
                     done),
-        result -> callback.accept(result.map(_ -> hasOffsets)));
+        Result.forwardFailure(
+            callback,
+            _ ->
+                context
+                    .shards()
+                    .listAllEntries(
+                        name,
+                        Result.forwardFailure(
+                            callback,
+                            remaining -> deleteMarkers(name, remaining, hasOffsets, callback)))));
   }
 
   private void openEntry(

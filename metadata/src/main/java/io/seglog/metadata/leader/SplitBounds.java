@@ -1,12 +1,12 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.membership.ShardIntervals;
+import io.seglog.metadata.state.RangeMemory;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
-import io.seglog.metadata.state.RangeMemory;
-import java.util.List;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Clock;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Decides whether a shard has outgrown its bounds, and a split would divide its state. */
@@ -64,7 +64,8 @@ final class SplitBounds {
         lowerRangeCount += topic.getRangeCount();
         lowerBytes += topic.estimateHeapBytes(List.of());
         for (int index = 0; index < topic.getRangeCount(); index++) {
-          lowerBytes += ShardCapacity.RANGE_SIZE_BYTES + RangeMemory.computeRangeBytes(topic.getRange(index));
+          lowerBytes +=
+              ShardCapacity.RANGE_SIZE_BYTES + RangeMemory.computeRangeBytes(topic.getRange(index));
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.seglog.metadata.state;
 
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
@@ -15,7 +16,6 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import io.seglog.metadata.operation.Operations;
 import java.util.stream.Stream;
 
 /**

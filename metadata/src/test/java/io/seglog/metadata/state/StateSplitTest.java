@@ -51,7 +51,8 @@ class StateSplitTest {
     RangeState expectedRange = parent.getRange(moved);
     long offsetBytes = parent.state.getOffsetBytes();
     assertThat(List.of(PARENT, CHILD))
-        .map(shard -> parent.state.sumOffsetBytes(nameHash -> ShardIntervals.ownsHash(shard, nameHash)))
+        .map(shard ->
+            parent.state.sumOffsetBytes(nameHash -> ShardIntervals.ownsHash(shard, nameHash)))
         .containsExactly(0L, offsetBytes);
     long segmentBytes = parent.state.getTopics().getRangeMemory().getTotalBytes();
 

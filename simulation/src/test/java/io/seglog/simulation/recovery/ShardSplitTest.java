@@ -8,15 +8,14 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.TopicInfo;
-import org.junit.jupiter.params.provider.CsvSource;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.UsageReport;
@@ -36,6 +35,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardSplitTest {
@@ -417,7 +417,8 @@ class ShardSplitTest {
     return requireNonNull(leader.controlLoop().membership().getShardMap().findShard(0));
   }
 
-  private static Result<OperationResult> addGroup(RecoveryFixture fixture, TopicInfo topic, String group) {
+  private static Result<OperationResult> addGroup(
+      RecoveryFixture fixture, TopicInfo topic, String group) {
     var advance = AdvanceGroupEpoch.newBuilder().setRequestId(1).setRetentionMillis(3_600_000);
     advance.getKeyBuilder().setGroup(group).setTopicId(topic.getTopicId());
     return fixture.submitOperation(Operation.newBuilder().setAdvanceGroupEpoch(advance));
