@@ -22,6 +22,22 @@ io_uring was not tried, because container runtimes block it by default.
 
 **This is a trade-off.** Every byte saves three writes and about 7 ns, and a cold read of it costs up to 1 ns more.
 
+The appends' CPU time of the first row includes the sorting. Without it, alternating runs on an idle host had 10.9 to 11.8 ns for 0.3 and 10.5 to 12.1 ns now.
+[Performance](../docs/operating/performance.md#kafkas-java-client) has the other figures of those runs.
+
+## Saturation
+
+Saturated `few-topics` carries **4 to 9% less than 0.3** over 60 s, at 75 to 81% of `fio`'s rate. Both releases write each byte once there, because 0.3 defers its sorting until the data has expired.
+On tmpfs the same load reaches 1.69 million records/s, so the CPU is no limit.
+
+| Measurement | Result |
+|---|---|
+| `fio`, six writers that rewrite 6 GB; that write 14 GB of new blocks | 2,320; 935 MB/s |
+| One broker of a saturated run on the busy host | Its loop ran for 0.17 of the time, and its commits for two thirds. It wrote 1.005 bytes per byte, and recycled 9 of about 19 files. |
+| That run's six brokers | They held 21 GB, and carried 1.0 to 1.3 million records/s for 14 s, and then 0.3 to 0.4 million. |
+
+So the rate follows the share of new blocks. The probable cause of the loss against 0.3 is that bulk files are four times as large, expire later and so cover more blocks. Smaller files were not tried.
+
 ## Low space
 
 A hole leaves one block per deleted chunk, a quarter of a 16 KiB batch, and only a copy of the file frees that. While space is low, the threshold therefore stays at 32 KiB.
