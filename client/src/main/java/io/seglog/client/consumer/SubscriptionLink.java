@@ -12,6 +12,7 @@ import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.Environment;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   private final FlowControl flowControl;
   private final Map<Integer, Assignment> assignmentsById = new HashMap<>();
   private final Clock clock;
+  private final Environment environment;
+  private SubscribeWindow window;
   private long lastPushNanos;
   private long meanPushIntervalNanos;
   private int nextSubscriptionId;
@@ -41,6 +44,8 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
     this.flowControl = flowControl;
     clock = context.getEnvironment().clock();
     lastPushNanos = clock.getNanoTime();
+    environment = context.getEnvironment();
+    window = new SubscribeWindow(environment, this);
   }
 
   /** Subscribes {@code assignment} until the result is cancelled or the subscription fails. */
@@ -51,10 +56,12 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
     }
     int subscriptionId = nextSubscriptionId++;
     assignmentsById.put(subscriptionId, assignment);
-    SubscriptionFrames.writeSubscribe(beginCommand(), subscriptionId, rangeId, offset, isolation);
+    window.addCommand(
+        subscriptionId,
+        () -> SubscriptionFrames.writeSubscribe(beginCommand(), subscriptionId, rangeId, offset, isolation));
     grantCredit();
     return () -> {
-      if (assignmentsById.remove(subscriptionId) != null) {
+      if (assignmentsById.remove(subscriptionId) != null && !window.cancelCommand(subscriptionId)) {
         SubscriptionFrames.writeUnsubscribe(beginCommand(), subscriptionId);
       }
     };
@@ -137,6 +144,8 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
       flowControl.addConnectedLinks(-1);
     }
     creditBytes = 0;
+    window.close();
+    window = new SubscribeWindow(environment, this);
     List.copyOf(assignmentsById.keySet())
         .forEach(subscriptionId -> onFailed(subscriptionId, cause));
   }
