@@ -32,6 +32,7 @@ public final class TopicRoutes {
   private List<Consumer<Result<TopicInfo>>> nextLookupCallbacks = new ArrayList<>();
   private final Set<Integer> unreachableLeaderIds = new TreeSet<>();
   private @Nullable TopicInfo topic;
+  private boolean deferrable;
   private boolean lookupRequested;
   private boolean lookupRunning;
   private long nextLookupNanos;
@@ -64,6 +65,11 @@ public final class TopicRoutes {
   public void lookUpTopic(Consumer<Result<TopicInfo>> callback) {
     nextLookupCallbacks.add(callback);
     requestLookup();
+  }
+
+  /** Lets brokers serve the lookups of producers before those of this object. */
+  public void deferLookups() {
+    deferrable = true;
   }
 
   /** Looks the topic up, and reports the route of one range. */
@@ -124,7 +130,7 @@ public final class TopicRoutes {
     context
         .getControlClient()
         .executeOperation(
-            Operation.newBuilder().setLookupTopic(lookup).setWaitsForBacklog(waitsForBacklog),
+            Operation.newBuilder().setLookupTopic(lookup).setWaitsForBacklog(waitsForBacklog).setDeferrable(deferrable),
             lookupTimeoutNanos,
             response -> {
               lookupRunning = false;

@@ -22,6 +22,7 @@ final class TopicReader {
   TopicReader(ClientContext client, String topicName) {
     this.topicName = topicName;
     routes = new TopicRoutes(client, topicName);
+    routes.deferLookups();
   }
 
   String getTopicName() {

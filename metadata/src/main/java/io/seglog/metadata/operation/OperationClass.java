@@ -13,6 +13,8 @@ public enum OperationClass {
   LOOKUP(false, 4),
   REGISTER_CHANGE(true, 4),
   REGISTER_READ(false, 4),
+  DEFERRABLE_SEAL(true, 4),
+  DEFERRABLE_READ(false, 4),
   OFFSET_CHANGE(true, 1),
   REPLICA_CHANGE(true, 1),
   SCAN(false, 1);
@@ -27,12 +29,12 @@ public enum OperationClass {
 
   public static OperationClass classifyOperation(Operation operation) {
     return switch (operation.getKindCase()) {
-      case SEAL_AND_OPEN -> SEAL;
-      case GET_RANGE -> RANGE_READ;
+      case SEAL_AND_OPEN -> operation.getDeferrable() ? DEFERRABLE_SEAL : SEAL;
+      case GET_RANGE -> operation.getDeferrable() ? DEFERRABLE_READ : RANGE_READ;
+      case LOOKUP_TOPIC -> operation.getDeferrable() ? DEFERRABLE_READ : LOOKUP;
       case REGISTER -> Registers.classifyOperation(operation.getRegister());
       case CREATE_TOPIC, DELETE_TOPIC, ALTER_TOPIC, TRIM_RANGE, RESUME_CLEANUP -> TOPIC_CHANGE;
-      case LOOKUP_TOPIC,
-          CHECK_CHANGE,
+      case CHECK_CHANGE,
           SPLIT_SHARD_ID,
           COUNT_PREFIX,
           LIST_SEGMENTS,
@@ -55,6 +57,10 @@ public enum OperationClass {
           KIND_NOT_SET ->
           SCAN;
     };
+  }
+
+  public boolean isDeferrable() {
+    return this == DEFERRABLE_SEAL || this == DEFERRABLE_READ;
   }
 
   public boolean isWrite() {

@@ -17,12 +17,20 @@ final class SendWindow {
   /** The window grows below this queueing delay, and shrinks above twice as much. */
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** Deferrable operations leave the leader's loop less queued work, which the others wait behind. */
+  private static final long DEFERRABLE_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
   /** A longer round trip is not the latency of the network and the disks alone. */
   private static final long MAX_BASE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+  private final long targetDelayNanos;
   private int size = MIN_SIZE;
   private int usedCount;
   private long baseRoundTripNanos = MAX_BASE_NANOS;
+
+  SendWindow(boolean isDeferrable) {
+    targetDelayNanos = isDeferrable ? DEFERRABLE_TARGET_DELAY_NANOS : TARGET_DELAY_NANOS;
+  }
 
   /** Forgets what an earlier burst has shown, because all brokers may now start at once. */
   void reset(int brokerCount) {
@@ -44,9 +52,9 @@ final class SendWindow {
       baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
     }
     long delayNanos = roundTripNanos - baseRoundTripNanos;
-    if (delayNanos > 2 * TARGET_DELAY_NANOS) {
+    if (delayNanos > 2 * targetDelayNanos) {
       size = Math.max(MIN_SIZE, size - Math.ceilDiv(operationCount, 2));
-    } else if (isAnswered && delayNanos < TARGET_DELAY_NANOS && usedCount > size / 2) {
+    } else if (isAnswered && delayNanos < targetDelayNanos && usedCount > size / 2) {
       size = Math.min(MAX_SIZE, size + operationCount);
     }
     usedCount -= operationCount;

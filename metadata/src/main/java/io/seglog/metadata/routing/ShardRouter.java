@@ -45,6 +45,7 @@ public final class ShardRouter implements MetadataService {
   private final ShardMap shardMap;
   private final RouterContext context;
   private final LookupCoalescer lookups;
+  private final LookupCoalescer deferrableLookups;
   private final LongAdder relayedCount;
   private final Map<Integer, ShardClient> clientsByShard = new HashMap<>();
 
@@ -53,15 +54,8 @@ public final class ShardRouter implements MetadataService {
     this.membership = membership;
     this.shardMap = shardMap;
     eventLoop = rpc.getEnvironment().eventLoop();
-    lookups =
-        new LookupCoalescer(
-            rpc.getEnvironment(),
-            (lookup, timeoutNanos, callback) ->
-                routeOperation(lookup, /* isRelayed= */ false, timeoutNanos, callback),
-            shardMap::getShardId,
-            this::hasLookupBacklog,
-            settings.getValue(MetadataSettings.CACHE_BYTES),
-            settings.getValue(MetadataSettings.QUEUE_BYTES));
+    lookups = createCoalescer(settings, /* deferrable= */ false);
+    deferrableLookups = createCoalescer(settings, /* deferrable= */ true);
     context =
         new RouterContext(
             rpc,
@@ -169,7 +163,7 @@ public final class ShardRouter implements MetadataService {
     if (invalid != null) {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(invalid)));
     } else if (operation.hasLookupTopic()) {
-      lookups.lookUpTopic(
+      (operation.getDeferrable() ? deferrableLookups : lookups).lookUpTopic(
           operation.getLookupTopic(), operation.getWaitsForBacklog(), timeoutNanos, callback);
     } else {
       routeOperation(operation, isRelayed, timeoutNanos, callback);
@@ -203,9 +197,27 @@ public final class ShardRouter implements MetadataService {
         shard.getShardId(), _ -> new ShardClient(context, this::routeOperation, shard));
   }
 
-  private boolean hasLookupBacklog(int shardId) {
+  /** A lookup must not join a request of the other kind, nor be refused because of its backlog. */
+  private LookupCoalescer createCoalescer(Settings settings, boolean deferrable) {
+    OperationClass operationClass =
+        deferrable ? OperationClass.DEFERRABLE_READ : OperationClass.LOOKUP;
+    return new LookupCoalescer(
+        rpc.getEnvironment(),
+        (lookup, timeoutNanos, callback) ->
+            routeOperation(
+                lookup.toBuilder().setDeferrable(deferrable).build(),
+                /* isRelayed= */ false,
+                timeoutNanos,
+                callback),
+        shardMap::getShardId,
+        shardId -> hasBacklog(shardId, operationClass),
+        settings.getValue(MetadataSettings.CACHE_BYTES) / 2,
+        settings.getValue(MetadataSettings.QUEUE_BYTES));
+  }
+
+  private boolean hasBacklog(int shardId, OperationClass operationClass) {
     ShardClient client = clientsByShard.get(shardId);
-    return client != null && client.isBacklogged(OperationClass.LOOKUP);
+    return client != null && client.isBacklogged(operationClass);
   }
 
   static @Nullable ShardInfo findShard(ShardMap shardMap, Operation operation) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SendWindowTest {
-  private final SendWindow window = new SendWindow();
+  private final SendWindow window = new SendWindow(/* isDeferrable= */ false);
 
   @ParameterizedTest
   @CsvSource({"0,1024", "4,256", "4000,8"})

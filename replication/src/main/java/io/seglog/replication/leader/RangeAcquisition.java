@@ -38,7 +38,8 @@ final class RangeAcquisition {
   private long deferralEndTick;
   private boolean deferred;
   private boolean started;
-  private boolean isReading;
+  private boolean appendHasWaited;
+  private ShardCalls.@Nullable Call read;
   private @Nullable Cancellable retryTimer;
 
   RangeAcquisition(LeaderContext context, LedRange range, RangeId rangeId) {
@@ -69,7 +70,7 @@ final class RangeAcquisition {
   }
 
   boolean isReading() {
-    return isReading;
+    return read != null;
   }
 
   /** Returns where the range went from this broker, if only its shard's answer is awaited. */
@@ -88,6 +89,10 @@ final class RangeAcquisition {
    * leader, the shard would only name that leader, so the read is deferred until the recovery.
    */
   void startForClient(boolean appendWaits) {
+    appendHasWaited |= appendWaits;
+    if (appendWaits && read != null) {
+      read.prioritize();
+    }
     if (!started && !deferred) {
       deferred = context.followers().isRecoveryExpected(rangeId);
       deferralEndTick = context.getTick() + context.peers().timeouts().getRecoveryDelayTicks();
@@ -115,6 +120,9 @@ final class RangeAcquisition {
       skipDelay();
     }
     if (started) {
+      if (read != null) {
+        read.prioritize();
+      }
       return;
     }
     RangeState state = context.followers().findFailedSegmentState(new SegmentId(rangeId, epoch));
@@ -159,12 +167,12 @@ final class RangeAcquisition {
     started = true;
     deferred = false;
     retryTimer = null;
-    isReading = true;
-    context.shard().getRange(rangeId, this::onRangeRead);
+    boolean deferrable = !appendHasWaited && recoveryEpoch == NO_EPOCH;
+    read = context.shard().getRange(rangeId, deferrable, this::onRangeRead);
   }
 
   private void onRangeRead(Result<RangeState> result) {
-    isReading = false;
+    read = null;
     if (result.isFailure()) {
       if (recoveryEpoch != NO_EPOCH && Failures.isRetryable(result.getFailure())) {
         retryLater(result.getFailure());

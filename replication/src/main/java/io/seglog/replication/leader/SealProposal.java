@@ -47,13 +47,19 @@ final class SealProposal {
   private final @Nullable ActiveSegment writer;
   private final ProducerTable producers;
   private final boolean empty;
+  private final long startTick;
   private Seal seal;
   private SealWindow window;
   private int sealedProducerCount;
   private int retryCount;
   private boolean refusalLogged;
   private boolean urgent;
-  private boolean isSent;
+
+  /** The command or the read that awaits the answer of the shard. */
+  private ShardCalls.@Nullable Call call;
+
+  /** Whether a client has waited for this seal, and not only for its turn in a window. */
+  private boolean isAwaited;
 
   /** Set while the shard has not answered. Another broker may seal the segment meanwhile. */
   private boolean mayBeSuperseded;
@@ -68,6 +74,7 @@ final class SealProposal {
     this.context = context;
     this.range = range;
     this.writer = writer;
+    startTick = context.getTick();
     window = context.sealWindow();
     segmentId = new SegmentId(range.getRangeId(), segment.getEpoch());
     replicas = segment.getReplicasList();
@@ -83,7 +90,7 @@ final class SealProposal {
 
   /** Returns whether a command awaits the answer of the shard. */
   boolean isSent() {
-    return isSent;
+    return call != null;
   }
 
   boolean isUrgent() {
@@ -94,6 +101,15 @@ final class SealProposal {
   void markUrgent() {
     urgent = true;
     window.prioritizeProposal(this);
+  }
+
+  /** Records that a client waits for the result. */
+  void markAwaited() {
+    isAwaited = true;
+    markUrgent();
+    if (call != null) {
+      call.prioritize();
+    }
   }
 
   /** Returns the window that limits the next command. */
@@ -108,7 +124,7 @@ final class SealProposal {
   }
 
   void chargeCommand(BackgroundBudget budget) {
-    if (mayBeSuperseded) {
+    if (mayBeSuperseded()) {
       budget.chargeWorkAtMinimumShare(BackgroundBudget.READ_COST_NANOS);
     } else {
       budget.chargeWork(BackgroundBudget.COMMAND_COST_NANOS);
@@ -120,9 +136,8 @@ final class SealProposal {
    * otherwise add a command that has no effect to the Raft log for each of its segments.
    */
   void sendCommand() {
-    isSent = true;
-    if (mayBeSuperseded) {
-      context.shard().getAppliedSeal(segmentId, this::onRangeRead);
+    if (mayBeSuperseded()) {
+      call = context.shard().getAppliedSeal(segmentId, isDeferrable(), this::onRangeRead);
     } else {
       proposeSeal();
     }
@@ -141,16 +156,28 @@ final class SealProposal {
     }
   }
 
+  /** The followers may have recovered a segment whose proposal has waited for its turn. */
+  private boolean mayBeSuperseded() {
+    return mayBeSuperseded
+        || (retryCount == 0 && !urgent && context.getTick() - startTick >= context.peers().timeouts().getUnconfirmedFailureTicks());
+  }
+
+  /** A recovery is exempt from the window even if nobody waits for it. */
+  private boolean isDeferrable() {
+    return writer == null ? !isAwaited && !isUrgentRecovery() : !urgent;
+  }
+
   private boolean isUrgentRecovery() {
     return context.followers().isRecoveryUrgent(segmentId);
   }
 
   private void proposeSeal() {
     SealAndOpen command = range.planNextState(!empty).setSeal(seal).build();
-    context
+    call = context
         .shard()
         .sealAndOpen(
             command,
+            isDeferrable(),
             isUrgentRecovery() ? RECOVERY_TIMEOUT_NANOS : ShardCalls.TIMEOUT_NANOS,
             result -> {
               window.onCommandCompleted();
@@ -183,7 +210,7 @@ final class SealProposal {
   }
 
   private void onResult(SealAndOpen command, Result<RangeState> result) {
-    isSent = false;
+    call = null;
     if (result.isSuccess()) {
       context.peers().recentSeals().addEvent();
       RangeState state = result.getValue();

@@ -33,6 +33,48 @@ final class ShardCalls {
   private final PeerContext context;
   private final Map<Integer, ShardActivity> activitiesByShard = new HashMap<>();
 
+  /** One operation, which has one result although it may be sent twice. */
+  final class Call {
+    private final RangeId rangeId;
+    private final Operation.Builder operation;
+    private final long timeoutNanos;
+    private final Consumer<Result<RangeState>> callback;
+    private boolean isDone;
+
+    private Call(
+        RangeId rangeId,
+        Operation.Builder operation,
+        long timeoutNanos,
+        Consumer<Result<RangeState>> callback) {
+      this.rangeId = rangeId;
+      this.operation = operation;
+      this.timeoutNanos = timeoutNanos;
+      this.callback = callback;
+    }
+
+    /** Sends a deferrable operation again, as one for which an append waits. */
+    void prioritize() {
+      if (operation.getDeferrable() && !isDone) {
+        start(/* deferrable= */ false);
+      }
+    }
+
+    private Call start(boolean deferrable) {
+      submitOperation(
+          rangeId,
+          operation.setDeferrable(deferrable),
+          timeoutNanos,
+          result -> {
+            boolean isLastCopy = deferrable == operation.getDeferrable();
+            if (!isDone && (result.isSuccess() || isLastCopy)) {
+              isDone = true;
+              callback.accept(result);
+            }
+          });
+      return this;
+    }
+  }
+
   ShardCalls(PeerContext context) {
     this.context = context;
     metadata = context.loop().metadata();
@@ -52,41 +94,43 @@ final class ShardCalls {
   }
 
   void getRange(RangeId rangeId, Consumer<Result<RangeState>> callback) {
-    submitOperation(
-        rangeId,
-        Operation.newBuilder().setGetRange(GetRange.newBuilder().setRange(rangeId.toKey())),
-        callback);
+    getRange(rangeId, /* deferrable= */ false, callback);
+  }
+
+  Call getRange(RangeId rangeId, boolean deferrable, Consumer<Result<RangeState>> callback) {
+    var request = GetRange.newBuilder().setRange(rangeId.toKey());
+    return new Call(rangeId, Operation.newBuilder().setGetRange(request), TIMEOUT_NANOS, callback)
+        .start(deferrable);
   }
 
   /** Reads a range, with the applied end of the segment if it is sealed. */
-  void getAppliedSeal(SegmentId segmentId, Consumer<Result<RangeState>> callback) {
+  Call getAppliedSeal(
+      SegmentId segmentId, boolean deferrable, Consumer<Result<RangeState>> callback) {
     RangeId rangeId = segmentId.rangeId();
     var request = GetRange.newBuilder().setRange(rangeId.toKey()).setSealedEpoch(segmentId.epoch());
-    submitOperation(rangeId, Operation.newBuilder().setGetRange(request), callback);
+    return new Call(rangeId, Operation.newBuilder().setGetRange(request), TIMEOUT_NANOS, callback)
+        .start(deferrable);
   }
 
   void sealAndOpen(SealAndOpen command, Consumer<Result<RangeState>> callback) {
-    sealAndOpen(command, TIMEOUT_NANOS, callback);
+    sealAndOpen(command, /* deferrable= */ false, TIMEOUT_NANOS, callback);
   }
 
-  void sealAndOpen(SealAndOpen command, long timeoutNanos, Consumer<Result<RangeState>> callback) {
-    submitOperation(
-        RangeId.fromKey(command.getRange()),
-        Operation.newBuilder().setSealAndOpen(command),
-        timeoutNanos,
-        callback);
+  Call sealAndOpen(
+      SealAndOpen command,
+      boolean deferrable,
+      long timeoutNanos,
+      Consumer<Result<RangeState>> callback) {
+    RangeId rangeId = RangeId.fromKey(command.getRange());
+    return new Call(rangeId, Operation.newBuilder().setSealAndOpen(command), timeoutNanos, callback)
+        .start(deferrable);
   }
 
   /** Ignores a failure, because the shard then orders a repair. */
   void markReplicaComplete(SegmentId segmentId, BrokerIdentity replica) {
     var update = UpdateReplica.newBuilder().setComplete(true);
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(replica);
-    submitOperation(segmentId.rangeId(), Operation.newBuilder().setUpdateReplica(update), _ -> {});
-  }
-
-  private void submitOperation(
-      RangeId rangeId, Operation.Builder operation, Consumer<Result<RangeState>> callback) {
-    submitOperation(rangeId, operation, TIMEOUT_NANOS, callback);
+    submitOperation(segmentId.rangeId(), Operation.newBuilder().setUpdateReplica(update), TIMEOUT_NANOS, _ -> {});
   }
 
   private void submitOperation(
