@@ -130,7 +130,10 @@ public final class TopicRoutes {
     context
         .getControlClient()
         .executeOperation(
-            Operation.newBuilder().setLookupTopic(lookup).setWaitsForBacklog(waitsForBacklog).setDeferrable(deferrable),
+            Operation.newBuilder()
+                .setLookupTopic(lookup)
+                .setWaitsForBacklog(waitsForBacklog)
+                .setDeferrable(deferrable),
             lookupTimeoutNanos,
             response -> {
               lookupRunning = false;

@@ -11,8 +11,8 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
-import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.rpc.Endpoint;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +58,9 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
     assignmentsById.put(subscriptionId, assignment);
     window.addCommand(
         subscriptionId,
-        () -> SubscriptionFrames.writeSubscribe(beginCommand(), subscriptionId, rangeId, offset, isolation));
+        () ->
+            SubscriptionFrames.writeSubscribe(
+                beginCommand(), subscriptionId, rangeId, offset, isolation));
     grantCredit();
     return () -> {
       if (assignmentsById.remove(subscriptionId) != null && !window.cancelCommand(subscriptionId)) {

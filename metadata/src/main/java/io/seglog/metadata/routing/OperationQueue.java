@@ -52,9 +52,14 @@ final class OperationQueue {
 
   OperationQueue(OperationClass operationClass, long nowNanos) {
     boolean isRangeClass =
-        operationClass == OperationClass.SEAL || operationClass == OperationClass.RANGE_READ || operationClass.isDeferrable();
+        operationClass == OperationClass.SEAL
+            || operationClass == OperationClass.RANGE_READ
+            || operationClass.isDeferrable();
     minPipelinedCount = isRangeClass ? MIN_PIPELINED_RANGE_OPERATION_COUNT : 1;
-    window = isRangeClass || operationClass == OperationClass.LOOKUP ? new SendWindow(operationClass.isDeferrable()) : null;
+    window =
+        isRangeClass || operationClass == OperationClass.LOOKUP
+            ? new SendWindow(operationClass.isDeferrable())
+            : null;
     answerNanos = nowNanos - MAX_SILENCE_NANOS;
   }
 

@@ -17,7 +17,9 @@ final class SendWindow {
   /** The window grows below this queueing delay, and shrinks above twice as much. */
   private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
-  /** Deferrable operations leave the leader's loop less queued work, which the others wait behind. */
+  /**
+   * Deferrable operations leave the leader's loop less queued work, which the others wait behind.
+   */
   private static final long DEFERRABLE_TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
   /** A longer round trip is not the latency of the network and the disks alone. */

@@ -163,8 +163,9 @@ public final class ShardRouter implements MetadataService {
     if (invalid != null) {
       eventLoop.execute(() -> callback.accept(Result.ofFailure(invalid)));
     } else if (operation.hasLookupTopic()) {
-      (operation.getDeferrable() ? deferrableLookups : lookups).lookUpTopic(
-          operation.getLookupTopic(), operation.getWaitsForBacklog(), timeoutNanos, callback);
+      (operation.getDeferrable() ? deferrableLookups : lookups)
+          .lookUpTopic(
+              operation.getLookupTopic(), operation.getWaitsForBacklog(), timeoutNanos, callback);
     } else {
       routeOperation(operation, isRelayed, timeoutNanos, callback);
     }

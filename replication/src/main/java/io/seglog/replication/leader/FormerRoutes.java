@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where the ranges that one data loop has most recently stopped leading or following went.
  * Producers learn of a move only with their next append, which would otherwise wait for a shard
- * that elects a leader or has a backlog. A route may be outdated, so it answers a few readers, and otherwise only while the shard's own answer is late.
+ * that elects a leader or has a backlog. A route may be outdated, so it answers a few readers, and
+ * otherwise only while the shard's own answer is late.
  */
 final class FormerRoutes {
   /** About 400 KiB of heap. */

@@ -159,7 +159,10 @@ final class SealProposal {
   /** The followers may have recovered a segment whose proposal has waited for its turn. */
   private boolean mayBeSuperseded() {
     return mayBeSuperseded
-        || (retryCount == 0 && !urgent && context.getTick() - startTick >= context.peers().timeouts().getUnconfirmedFailureTicks());
+        || (retryCount == 0
+            && !urgent
+            && context.getTick() - startTick
+                >= context.peers().timeouts().getUnconfirmedFailureTicks());
   }
 
   /** A recovery is exempt from the window even if nobody waits for it. */
@@ -173,16 +176,17 @@ final class SealProposal {
 
   private void proposeSeal() {
     SealAndOpen command = range.planNextState(!empty).setSeal(seal).build();
-    call = context
-        .shard()
-        .sealAndOpen(
-            command,
-            isDeferrable(),
-            isUrgentRecovery() ? RECOVERY_TIMEOUT_NANOS : ShardCalls.TIMEOUT_NANOS,
-            result -> {
-              window.onCommandCompleted();
-              onResult(command, result);
-            });
+    call =
+        context
+            .shard()
+            .sealAndOpen(
+                command,
+                isDeferrable(),
+                isUrgentRecovery() ? RECOVERY_TIMEOUT_NANOS : ShardCalls.TIMEOUT_NANOS,
+                result -> {
+                  window.onCommandCompleted();
+                  onResult(command, result);
+                });
   }
 
   /** A scan cannot find the aborts whose markers an unclean seal has lost, so it lists all. */

@@ -130,7 +130,11 @@ final class ShardCalls {
   void markReplicaComplete(SegmentId segmentId, BrokerIdentity replica) {
     var update = UpdateReplica.newBuilder().setComplete(true);
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(replica);
-    submitOperation(segmentId.rangeId(), Operation.newBuilder().setUpdateReplica(update), TIMEOUT_NANOS, _ -> {});
+    submitOperation(
+        segmentId.rangeId(),
+        Operation.newBuilder().setUpdateReplica(update),
+        TIMEOUT_NANOS,
+        _ -> {});
   }
 
   private void submitOperation(

@@ -43,7 +43,11 @@ public final class ShardSupervisor {
   /** Processes that were unhealthy as members, which gossip may still report as eligible. */
   private final Map<BrokerIdentity, Long> exclusionEndTicks = new LinkedHashMap<>();
 
+  /** The process of each broker that is suspected, and has been silent as a voter. */
+  private final Map<Integer, BrokerIdentity> silentProcessesByBroker = new LinkedHashMap<>();
+
   private long nextRebalanceTick;
+  private long transferPauseEndTick;
 
   public ShardSupervisor(
       Membership membership,
@@ -62,6 +66,7 @@ public final class ShardSupervisor {
   /** Proposes at most one change for each of {@code shards}. */
   public void superviseShards(List<LedShard> shards, long tick) {
     exclusionEndTicks.values().removeIf(endTick -> endTick <= tick);
+    detectReturns(shards, tick);
     List<LedShard> stableShards = new ArrayList<>();
     for (LedShard shard : shards) {
       if (!shard.leader().canChangeConfiguration()) {
@@ -84,7 +89,7 @@ public final class ShardSupervisor {
       nextRebalanceTick = tick + rebalanceIntervalTicks + random.nextLong(rebalanceIntervalTicks);
       Collections.shuffle(stableShards, random);
       if (!spreadVoters(stableShards)) {
-        rebalanceOneShard(stableShards);
+        rebalanceOneShard(stableShards, /* allowsTransfer= */ tick >= transferPauseEndTick);
       }
     }
   }
@@ -123,7 +128,34 @@ public final class ShardSupervisor {
     return started;
   }
 
-  private void rebalanceOneShard(List<LedShard> shards) {
+  /**
+   * A return from an outage starts rolls and catch-up in every shard, and a transfer would stall
+   * the appends of the ranges that are rolling.
+   */
+  private void detectReturns(List<LedShard> shards, long tick) {
+    for (BrokerIdentity process : List.copyOf(silentProcessesByBroker.values())) {
+      Member broker = membership.findMember(process.getBrokerId());
+      if (broker == null || broker.liveness() == Liveness.ALIVE) {
+        silentProcessesByBroker.remove(process.getBrokerId());
+        if (broker != null && broker.identity().equals(process)) {
+          transferPauseEndTick = tick + replacementDelayTicks;
+        }
+      }
+    }
+    for (LedShard shard : shards) {
+      for (MemberId voter : shard.configuration().getVotersList()) {
+        Member broker = membership.findMember(voter.getBrokerId());
+        if (broker != null
+            && broker.liveness() != Liveness.ALIVE
+            && shard.leader().getUnhealthyTicks(voter)
+                >= replacementDelayTicks / URGENT_DELAY_DIVISOR) {
+          silentProcessesByBroker.put(broker.getBrokerId(), broker.identity());
+        }
+      }
+    }
+  }
+
+  private void rebalanceOneShard(List<LedShard> shards, boolean allowsTransfer) {
     var placement = new ShardPlacement(shardMap.listShards());
     int localLeaderCount = placement.getLeaderCount(getLocalBrokerId());
     for (LedShard shard : shards) {
@@ -131,7 +163,7 @@ public final class ShardSupervisor {
           findSuccessor(shard, placement)
               .filter(
                   voter -> placement.getLeaderCount(voter.getBrokerId()) + 1 < localLeaderCount);
-      if (successor.isPresent()) {
+      if (allowsTransfer && successor.isPresent()) {
         shard.leader().transferLeadership(successor.get());
         return;
       }
