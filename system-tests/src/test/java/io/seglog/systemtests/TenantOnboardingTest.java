@@ -171,6 +171,31 @@ class TenantOnboardingTest {
   }
 
   @Test
+  void letsOnlyAdminChangeCapsAndAuditsIt() throws Exception {
+    createUser("capped");
+    Thread.sleep(PROPAGATION_LIMIT);
+    String option = " --client-config " + files.writePasswordFile("capped", PASSWORD);
+    for (String command : List.of("cap capped. --topics 9", "caps", "uncap capped.")) {
+      cluster.runCommand("quota " + command + option).requireFailure(1, "NOT_AUTHORIZED");
+    }
+    cluster.runCommand("quota cap capped. --topics 9 --ranges -1").requireFailure(1, "range cap");
+    cluster.runCommand("quota cap capped* --topics 9").requireFailure(1, "no wildcard");
+    cluster.runCommand("quota cap capped.").requireFailure(2, "--topics");
+    assertThat(cluster.runCommand("quota caps").requireSuccess()).doesNotContain("capped");
+
+    assertThat(cluster.runCommand("quota cap capped. --topics 5 --ranges 60").requireSuccess())
+        .containsPattern("capped. +5 +60");
+    assertThat(cluster.runCommand("quota cap capped. --topics 6").requireSuccess())
+        .containsPattern("capped. +6 +60");
+    cluster.runCommand("quota uncap capped.").requireSuccess();
+
+    assertThat(cluster.runCommand("quota caps").requireSuccess()).doesNotContain("capped");
+    assertThat(readLogs())
+        .containsPattern(
+            "principal=\"admin\" .* action=change-settings .*TOPIC_CAP capped.=5; RANGE_CAP capped.=60");
+  }
+
+  @Test
   void letsAPrincipalWithCreateOnTheClusterCreateAnyTopic() throws Exception {
     createUser("creator");
     cluster.runCommand("access add allow creator create cluster").requireSuccess();

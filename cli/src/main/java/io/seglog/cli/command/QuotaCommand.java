@@ -100,14 +100,7 @@ public final class QuotaCommand {
       @Parameters(paramLabel = "PREFIX", description = PREFIX_DESCRIPTION) String prefix,
       @ArgGroup(exclusive = false, multiplicity = "1") CapOptions caps,
       @Mixin ClientOptions options) {
-    Long maxTopicCount = caps.maxTopicCount;
-    Long maxRangeCount = caps.maxRangeCount;
-    if (maxTopicCount != null) {
-      options.callAdmin(admin -> admin.setTopicCap(prefix, maxTopicCount));
-    }
-    if (maxRangeCount != null) {
-      options.callAdmin(admin -> admin.setRangeCap(prefix, maxRangeCount));
-    }
+    options.callAdmin(admin -> admin.setCaps(prefix, caps.maxTopicCount, caps.maxRangeCount));
     terminal.printRows(
         options.json,
         readCaps(options).stream().filter(row -> row.prefix().equals(prefix)).toList());

@@ -3,6 +3,7 @@ package io.seglog.client.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
+import io.seglog.protocol.OperatorMethods;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.SeglogException;
@@ -18,6 +19,7 @@ import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ClusterSetting;
+import io.seglog.protocol.message.ClusterSettingList;
 import io.seglog.protocol.message.DescribeClusterResponse;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.FindOffsetResponse;
@@ -38,6 +40,7 @@ import io.seglog.protocol.message.UploadShardBackupResponse;
 import io.seglog.protocol.message.UsageReport;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -183,7 +186,9 @@ public final class Admin {
 
   /** Limits the total size of the topics whose names start with {@code prefix}. */
   public CompletableFuture<Void> setStorageQuota(String prefix, long limitBytes) {
-    return setPrefixLimit(ClusterSetting.Kind.STORAGE_QUOTA, prefix, limitBytes);
+    return changeSettings(
+            ClusterSetting.Kind.STORAGE_QUOTA, Map.of(prefix, String.valueOf(limitBytes)), Set.of())
+        .thenAccept(_ -> {});
   }
 
   /** Succeeds also if {@code prefix} has no quota. */
@@ -192,29 +197,27 @@ public final class Admin {
         .thenAccept(_ -> {});
   }
 
-  /** Limits the number of topics whose names start with {@code prefix}. */
-  public CompletableFuture<Void> setTopicCap(String prefix, long maxTopicCount) {
-    return setPrefixLimit(ClusterSetting.Kind.TOPIC_CAP, prefix, maxTopicCount);
-  }
-
-  /** Limits the number of ranges of all topics whose names start with {@code prefix}. */
-  public CompletableFuture<Void> setRangeCap(String prefix, long maxRangeCount) {
-    return setPrefixLimit(ClusterSetting.Kind.RANGE_CAP, prefix, maxRangeCount);
+  /**
+   * Limits the number of topics whose names start with {@code prefix}, and of their ranges. A null
+   * leaves that cap as it is. If one value is invalid, neither cap changes.
+   */
+  public CompletableFuture<Void> setCaps(
+      String prefix, @Nullable Long maxTopicCount, @Nullable Long maxRangeCount) {
+    return changeCaps(
+        prefix, Objects.toString(maxTopicCount, null), Objects.toString(maxRangeCount, null));
   }
 
   /** Removes both caps of {@code prefix}. Succeeds also if it has none. */
   public CompletableFuture<Void> removeCaps(String prefix) {
-    return CompletableFuture.allOf(
-        changeSettings(ClusterSetting.Kind.TOPIC_CAP, Map.of(), Set.of(prefix)),
-        changeSettings(ClusterSetting.Kind.RANGE_CAP, Map.of(), Set.of(prefix)));
+    return changeCaps(prefix, "", "");
   }
 
-  /** Returns the values of {@link #setTopicCap} by prefix. */
+  /** Returns the caps on topics by prefix. */
   public CompletableFuture<Map<String, Long>> getTopicCaps() {
     return listPrefixLimits(ClusterSetting.Kind.TOPIC_CAP);
   }
 
-  /** Returns the values of {@link #setRangeCap} by prefix. */
+  /** Returns the caps on ranges by prefix. */
   public CompletableFuture<Map<String, Long>> getRangeCaps() {
     return listPrefixLimits(ClusterSetting.Kind.RANGE_CAP);
   }
@@ -339,10 +342,18 @@ public final class Admin {
         callback -> getCore().initializeCluster(shardCount, minBrokerCount, callback));
   }
 
-  private CompletableFuture<Void> setPrefixLimit(
-      ClusterSetting.Kind kind, String prefix, long limit) {
-    return changeSettings(kind, Map.of(prefix, String.valueOf(limit)), Set.of())
-        .thenAccept(_ -> {});
+  /** An empty value removes a cap. */
+  private CompletableFuture<Void> changeCaps(
+      String prefix, @Nullable String topicValue, @Nullable String rangeValue) {
+    var request = ClusterSettingList.newBuilder();
+    var setting = ClusterSetting.newBuilder().setName(prefix);
+    if (topicValue != null) {
+      request.addSettings(setting.setKind(ClusterSetting.Kind.TOPIC_CAP).setValue(topicValue));
+    }
+    if (rangeValue != null) {
+      request.addSettings(setting.setKind(ClusterSetting.Kind.RANGE_CAP).setValue(rangeValue));
+    }
+    return callMethod(OperatorMethods.CHANGE_CLUSTER_SETTINGS, request.build()).thenAccept(_ -> {});
   }
 
   private CompletableFuture<Map<String, Long>> listPrefixLimits(ClusterSetting.Kind kind) {

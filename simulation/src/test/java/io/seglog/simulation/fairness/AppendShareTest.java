@@ -161,6 +161,26 @@ class AppendShareTest {
     assertThat(cluster.takeFloodBytes()).containsKey(floodTopic);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void continuesWithBatchesLargerThanTheWindowAfterLeaderOrFollowerDies(int brokerId) {
+    limitDisks();
+    String lightTopic = cluster.createTopicOn("light.", 2);
+    String floodTopic = cluster.createTopicOn("flood.", 0);
+    for (int index = 0; index < 5; index++) {
+      cluster.startFlood(floodTopic, 1, 256 << 10, 3);
+    }
+    var _ = cluster.measureLatency(lightTopic, 1);
+    assertThat(cluster.sumPauses()).containsKey("flood.");
+
+    cluster.getBrokers().get(brokerId).getMachine().killProcess();
+    var _ = cluster.measureLatency(lightTopic, 1);
+    var _ = cluster.takeFloodBytes();
+    cluster.fixture.runSeconds(1);
+
+    assertThat(cluster.takeFloodBytes().get(floodTopic)).isGreaterThan(DISK_BYTES_PER_SECOND / 2);
+  }
+
   @Test
   void neverLimitsTheOnlyTenant() {
     limitDisks();

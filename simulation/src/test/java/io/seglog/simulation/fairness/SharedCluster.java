@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -121,10 +122,12 @@ final class SharedCluster {
     request
         .topicData()
         .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
+    var lastOffset = new AtomicLong(-1);
     client.setDecodingListener(() -> {
       var response = (ProduceResponseData) client.takeResponse();
-      assertThat(response.responses().iterator().next().partitionResponses().getFirst().errorCode())
-          .isZero();
+      var result = response.responses().iterator().next().partitionResponses().getFirst();
+      assertThat(result.errorCode()).isZero();
+      assertThat(result.baseOffset()).isGreaterThan(lastOffset.getAndSet(result.baseOffset()));
       floodBytesByTopic.merge(topic, (long) valueBytes, Long::sum);
       client.sendRequest(request, 9);
     });
