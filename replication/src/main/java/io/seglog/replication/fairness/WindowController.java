@@ -4,6 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.seglog.runtime.Clock;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 
 /**
  * Sizes the window, the cost that one tenant may have in flight, so that the queues of the links
@@ -18,7 +21,14 @@ final class WindowController {
   private static final double MIN_FACTOR = 0.5;
   private static final double MAX_FACTOR = 1.5;
   private static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(7);
-  private static final double TARGET_PER_BASE_LATENCY = 1.5;
+  private static final double MIN_TARGET_PER_BASE_LATENCY = 1.5;
+
+  /**
+   * The latency may grow with this power of the window, so a doubled window is kept if it adds a
+   * quarter to the throughput. Otherwise a load that fits could never drain its backlog.
+   */
+  private static final double LATENCY_EXPONENT = 0.66;
+
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   /** Probes start at multiples of this on the wall clock, so all leaders drain their queues. */
@@ -26,6 +36,7 @@ final class WindowController {
 
   private static final int PROBE_WINDOW_DIVISOR = 4;
   private static final int PROBE_INTERVAL_COUNT = 3;
+  private static final int RETAINED_PROBE_COUNT = 3;
 
   /** Longer, because the other leaders may detect the congestion some ticks later. */
   private static final int FIRST_PROBE_INTERVAL_COUNT = 6;
@@ -44,9 +55,14 @@ final class WindowController {
   private boolean probing;
   private int remainingProbeIntervalCount;
 
-  // The lowest latency of an interval in the last probe, and in the one before it.
-  private long lowestLatencyNanos = Long.MAX_VALUE;
-  private long previousLowestLatencyNanos;
+  /** The lowest latency of an interval in the current probe. */
+  private long lowestLatencyNanos;
+
+  /** The latency of each of the last probes' final interval, the oldest first. */
+  private final Queue<Long> probeLatenciesNanos = new ArrayDeque<>();
+
+  /** Their median. The lowest of a noisy broker is one that no window can sustain. */
+  private long baseLatencyNanos;
 
   private long periodIndex;
   private boolean hasWaitedInInterval;
@@ -63,14 +79,13 @@ final class WindowController {
   }
 
   long getWindowCost() {
-    return probing ? Math.max(MIN_WINDOW_COST, windowCost / PROBE_WINDOW_DIVISOR) : windowCost;
+    return probing ? getProbeWindowCost() : windowCost;
   }
 
   long getTargetNanos() {
-    long baseNanos = Math.min(lowestLatencyNanos, previousLowestLatencyNanos);
-    return baseNanos == Long.MAX_VALUE
-        ? MIN_TARGET_NANOS
-        : Math.max(MIN_TARGET_NANOS, (long) (TARGET_PER_BASE_LATENCY * (double) baseNanos));
+    double windowRatio = (double) windowCost / (double) getProbeWindowCost();
+    double factor = Math.max(MIN_TARGET_PER_BASE_LATENCY, Math.pow(windowRatio, LATENCY_EXPONENT));
+    return Math.max(MIN_TARGET_NANOS, (long) (factor * (double) baseLatencyNanos));
   }
 
   void recordWait() {
@@ -100,6 +115,9 @@ final class WindowController {
           --remainingProbeIntervalCount > 0
               || latencyNanos < DRAINING_FACTOR * (double) lowestLatencyNanos;
       lowestLatencyNanos = Math.min(latencyNanos, lowestLatencyNanos);
+      if (!probing) {
+        completeProbe(latencyNanos);
+      }
     } else {
       double factor =
           Math.clamp(
@@ -124,8 +142,20 @@ final class WindowController {
   private void startProbe(int intervalCount) {
     probing = true;
     remainingProbeIntervalCount = intervalCount;
-    previousLowestLatencyNanos = lowestLatencyNanos;
     lowestLatencyNanos = Long.MAX_VALUE;
+  }
+
+  private void completeProbe(long latencyNanos) {
+    probeLatenciesNanos.add(latencyNanos);
+    if (probeLatenciesNanos.size() > RETAINED_PROBE_COUNT) {
+      probeLatenciesNanos.remove();
+    }
+    List<Long> sortedNanos = probeLatenciesNanos.stream().sorted().toList();
+    baseLatencyNanos = sortedNanos.get((sortedNanos.size() - 1) / 2);
+  }
+
+  private long getProbeWindowCost() {
+    return Math.max(MIN_WINDOW_COST, windowCost / PROBE_WINDOW_DIVISOR);
   }
 
   private long getPeriodIndex() {
