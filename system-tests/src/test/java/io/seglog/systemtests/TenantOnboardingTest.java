@@ -172,7 +172,7 @@ class TenantOnboardingTest {
 
   @Test
   void letsOnlyAdminChangeCapsAndAuditsIt() throws Exception {
-    createUser("capped");
+    files.addUser("capped", "allow capped all topic capped.*");
     Thread.sleep(PROPAGATION_LIMIT);
     String option = " --client-config " + files.writePasswordFile("capped", PASSWORD);
     for (String command : List.of("cap capped. --topics 9", "caps", "uncap capped.")) {
@@ -192,7 +192,8 @@ class TenantOnboardingTest {
     assertThat(cluster.runCommand("quota caps").requireSuccess()).doesNotContain("capped");
     assertThat(readLogs())
         .containsPattern(
-            "principal=\"admin\" .* action=change-settings .*TOPIC_CAP capped.=5; RANGE_CAP capped.=60");
+            "principal=\"admin\" .* action=change-settings .*TOPIC_CAP capped.=5; RANGE_CAP"
+                + " capped.=60");
   }
 
   @Test

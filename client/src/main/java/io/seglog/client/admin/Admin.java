@@ -3,13 +3,13 @@ package io.seglog.client.admin;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.MessageLite;
-import io.seglog.protocol.OperatorMethods;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientLoop;
 import io.seglog.client.common.SeglogException;
 import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Isolation;
+import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TransactionMethods;

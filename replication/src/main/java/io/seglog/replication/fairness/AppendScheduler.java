@@ -45,8 +45,8 @@ public final class AppendScheduler {
     /** Returns the write sequence through which every responsive replica has stored all batches. */
     long getReplicatedSequence();
 
-    /** Returns whether the last or a pending append has taken longer than {@code latencyNanos}. */
-    boolean exceedsLatency(long latencyNanos);
+    /** Returns the latency of the last or of a pending append, or 0 without a recent one. */
+    long getLastLatencyNanos();
 
     boolean isBacklogged();
   }
@@ -205,13 +205,16 @@ public final class AppendScheduler {
     if (window != null) {
       congestion.setTargetNanos(window.getTargetNanos());
     }
-    boolean isSlow =
-        pipeline.isBacklogged() || pipeline.exceedsLatency(congestion.getThresholdNanos());
+    long latencyNanos = pipeline.getLastLatencyNanos();
+    boolean isSlow = pipeline.isBacklogged() || latencyNanos > congestion.getThresholdNanos();
+    if (window == null && !isSlow && latencyNanos > 0) {
+      congestion.addUsualLatency(latencyNanos);
+    }
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
     if (window == null) {
       if (isCongested && sharing.isShared() && sharing.isDominated()) {
         pauseCounts.removeIdleSeries();
-        window = new WindowController(clock, maxWindowCost);
+        window = new WindowController(clock, maxWindowCost, congestion.getUsualLatencyNanos());
         lastWaitNanos = nowNanos;
       }
     } else if (!sharing.isShared() || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {

@@ -11,12 +11,25 @@ final class CongestionDetector {
 
   private static final int TARGET_LIFETIME_TICKS = 1200;
 
+  /** The usual latency follows in about a second, so the start of a flood hardly raises it. */
+  private static final int USUAL_LATENCY_TICKS = 20;
+
   private long thresholdNanos = MIN_THRESHOLD_NANOS;
   private int thresholdAgeTicks;
   private int slowTickCount;
+  private long usualLatencyNanos;
 
   long getThresholdNanos() {
     return thresholdNanos;
+  }
+
+  /** Returns the mean latency of recent appends that were neither slow nor limited. */
+  long getUsualLatencyNanos() {
+    return usualLatencyNanos;
+  }
+
+  void addUsualLatency(long latencyNanos) {
+    usualLatencyNanos += (latencyNanos - usualLatencyNanos) / USUAL_LATENCY_TICKS;
   }
 
   /** Returns whether the loop is congested. */

@@ -4,9 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.seglog.runtime.Clock;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 
 /**
  * Sizes the window, the cost that one tenant may have in flight, so that the queues of the links
@@ -21,13 +18,13 @@ final class WindowController {
   private static final double MIN_FACTOR = 0.5;
   private static final double MAX_FACTOR = 1.5;
   private static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(7);
-  private static final double MIN_TARGET_PER_BASE_LATENCY = 1.5;
+  private static final double TARGET_PER_BASE_LATENCY = 1.5;
 
   /**
-   * The latency may grow with this power of the window, so a doubled window is kept if it adds a
-   * quarter to the throughput. Otherwise a load that fits could never drain its backlog.
+   * A load that has run without congestion must fit the window, also with a backlog to drain.
+   * Otherwise one short overload would never end.
    */
-  private static final double LATENCY_EXPONENT = 0.66;
+  private static final int TARGET_PER_USUAL_LATENCY = 2;
 
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
@@ -36,7 +33,6 @@ final class WindowController {
 
   private static final int PROBE_WINDOW_DIVISOR = 4;
   private static final int PROBE_INTERVAL_COUNT = 3;
-  private static final int RETAINED_PROBE_COUNT = 3;
 
   /** Longer, because the other leaders may detect the congestion some ticks later. */
   private static final int FIRST_PROBE_INTERVAL_COUNT = 6;
@@ -46,6 +42,7 @@ final class WindowController {
 
   private final Clock clock;
   private final long maxWindowCost;
+  private final long minTargetNanos;
   private long windowCost = MIN_WINDOW_COST;
 
   private long intervalStartNanos;
@@ -55,14 +52,9 @@ final class WindowController {
   private boolean probing;
   private int remainingProbeIntervalCount;
 
-  /** The lowest latency of an interval in the current probe. */
-  private long lowestLatencyNanos;
-
-  /** The latency of each of the last probes' final interval, the oldest first. */
-  private final Queue<Long> probeLatenciesNanos = new ArrayDeque<>();
-
-  /** Their median. The lowest of a noisy broker is one that no window can sustain. */
-  private long baseLatencyNanos;
+  // The lowest latency of an interval in the last probe, and in the one before it.
+  private long lowestLatencyNanos = Long.MAX_VALUE;
+  private long previousLowestLatencyNanos;
 
   private long periodIndex;
   private boolean hasWaitedInInterval;
@@ -70,22 +62,24 @@ final class WindowController {
   /** The intervals of this period in which a sender waited, less those in which none did. */
   private int waitBalance;
 
-  WindowController(Clock clock, long maxWindowCost) {
+  WindowController(Clock clock, long maxWindowCost, long usualLatencyNanos) {
     this.clock = clock;
     this.maxWindowCost = Math.max(MIN_WINDOW_COST, maxWindowCost);
+    minTargetNanos = Math.max(MIN_TARGET_NANOS, TARGET_PER_USUAL_LATENCY * usualLatencyNanos);
     periodIndex = getPeriodIndex();
     intervalStartNanos = clock.getNanoTime();
     startProbe(FIRST_PROBE_INTERVAL_COUNT);
   }
 
   long getWindowCost() {
-    return probing ? getProbeWindowCost() : windowCost;
+    return probing ? Math.max(MIN_WINDOW_COST, windowCost / PROBE_WINDOW_DIVISOR) : windowCost;
   }
 
   long getTargetNanos() {
-    double windowRatio = (double) windowCost / (double) getProbeWindowCost();
-    double factor = Math.max(MIN_TARGET_PER_BASE_LATENCY, Math.pow(windowRatio, LATENCY_EXPONENT));
-    return Math.max(MIN_TARGET_NANOS, (long) (factor * (double) baseLatencyNanos));
+    long baseNanos = Math.min(lowestLatencyNanos, previousLowestLatencyNanos);
+    return baseNanos == Long.MAX_VALUE
+        ? minTargetNanos
+        : Math.max(minTargetNanos, (long) (TARGET_PER_BASE_LATENCY * (double) baseNanos));
   }
 
   void recordWait() {
@@ -115,9 +109,6 @@ final class WindowController {
           --remainingProbeIntervalCount > 0
               || latencyNanos < DRAINING_FACTOR * (double) lowestLatencyNanos;
       lowestLatencyNanos = Math.min(latencyNanos, lowestLatencyNanos);
-      if (!probing) {
-        completeProbe(latencyNanos);
-      }
     } else {
       double factor =
           Math.clamp(
@@ -142,20 +133,8 @@ final class WindowController {
   private void startProbe(int intervalCount) {
     probing = true;
     remainingProbeIntervalCount = intervalCount;
+    previousLowestLatencyNanos = lowestLatencyNanos;
     lowestLatencyNanos = Long.MAX_VALUE;
-  }
-
-  private void completeProbe(long latencyNanos) {
-    probeLatenciesNanos.add(latencyNanos);
-    if (probeLatenciesNanos.size() > RETAINED_PROBE_COUNT) {
-      probeLatenciesNanos.remove();
-    }
-    List<Long> sortedNanos = probeLatenciesNanos.stream().sorted().toList();
-    baseLatencyNanos = sortedNanos.get((sortedNanos.size() - 1) / 2);
-  }
-
-  private long getProbeWindowCost() {
-    return Math.max(MIN_WINDOW_COST, windowCost / PROBE_WINDOW_DIVISOR);
   }
 
   private long getPeriodIndex() {

@@ -29,8 +29,8 @@ final class AppendSchedulerTest {
     }
 
     @Override
-    public boolean exceedsLatency(long latencyNanos) {
-      return true;
+    public long getLastLatencyNanos() {
+      return Duration.ofSeconds(1).toNanos();
     }
 
     @Override

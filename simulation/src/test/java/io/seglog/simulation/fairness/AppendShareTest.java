@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -264,6 +265,39 @@ class AppendShareTest {
     var _ = cluster.measureLatency(LIGHT_TOPIC, RANGE_COUNT);
 
     assertThat(cluster.sumPauses()).isEmpty();
+  }
+
+  /**
+   * A window that admits less than the offered load would turn one overload into an endless one.
+   */
+  @Test
+  void drainsBacklogOfBusyTeamAfterShortOverload() {
+    cluster.createTopic(LIGHT_TOPIC, RANGE_COUNT);
+    cluster.createTopic(FLOOD_TOPIC, RANGE_COUNT);
+    cluster
+        .getBrokers()
+        .forEach(broker ->
+            broker.getMachine().getDisk().setLatency(Duration.ofMillis(1), Duration.ofMillis(6)));
+    limitDisks();
+    List<Long> latencies = new ArrayList<>();
+    cluster.startSteadyLoad(LIGHT_TOPIC, RANGE_COUNT, 200, Duration.ofMillis(10), _ -> {});
+    cluster.startSteadyLoad(
+        FLOOD_TOPIC, RANGE_COUNT, 2 << 10, Duration.ofNanos(100_000), latencies::add);
+    cluster.fixture.runSeconds(2);
+    long usualNanos = Collections.max(latencies);
+
+    cluster
+        .getBrokers()
+        .forEach(broker -> broker.getMachine().getDisk().setBytesPerSecond(8_000_000));
+    cluster.fixture.runSeconds(1);
+    limitDisks();
+    cluster.fixture.runSeconds(2);
+    latencies.clear();
+    cluster.fixture.runSeconds(1);
+
+    assertThat(cluster.sumPauses()).containsKey("flood.");
+    latencies.sort(null);
+    assertThat(latencies.get(latencies.size() / 2)).isLessThan(usualNanos);
   }
 
   /** The latency exceeds the threshold of congestion, but no queue causes it. */

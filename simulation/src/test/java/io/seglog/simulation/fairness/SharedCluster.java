@@ -108,6 +108,26 @@ final class SharedCluster {
     }
   }
 
+  /** Starts a native producer that sends one record per {@code interval}, whatever its backlog. */
+  void startSteadyLoad(
+      String topic, int rangeCount, int valueBytes, Duration interval, LongConsumer nanosListener) {
+    ProducerCore producer = createProducer(ProducerConfig.DEFAULT);
+    var value = new byte[valueBytes];
+    new Runnable() {
+      private int recordCount;
+
+      @Override
+      public void run() {
+        long startNanos = fixture.simulator.getNanoTime();
+        sendRecord(
+            producer,
+            ProducerRecord.of(topic, value).withRangeIndex(recordCount++ % rangeCount),
+            _ -> nanosListener.accept(fixture.simulator.getNanoTime() - startNanos));
+        fixture.simulator.schedule(interval, this);
+      }
+    }.run();
+  }
+
   /** Starts a Kafka connection that always has five requests for partition 0 in flight. */
   void startKafkaFlood(SimulatedBroker broker, String softwareName, String topic, int valueBytes) {
     var client =
