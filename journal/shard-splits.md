@@ -46,3 +46,24 @@ Handing the topics over in memory would save the decoding and half of the time. 
 
 On a host with 60 to 90 runnable threads for 32 cores, the 16 splits of a 100-broker expansion took 170 to 365 ms until the child had a leader, which misses the target. The longest append in those seconds took
 479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. A second run, with a load average of 106, had 187 to 485 ms and a longest append of 436 ms during the splits. Neither has been repeated on an idle machine.
+
+## Independent check
+
+A second model read the change and each user of a shard's id, term or interval. It found no loss of records, topics or offsets, and two wrong results:
+
+| Found | Cause | Fix |
+|---|---|---|
+| A topic with 600 groups refused the next one, after its shard had split five times by itself | The bound counted offsets, but the check of the halves counted only ranges and segments. Each split halved the limit for the offsets, from 512 to 16 KiB, and left them in one half. | The halves are compared in the quantity that exceeds its bound, and a split waits if it would take the larger half above its limit for offsets. |
+| A deleted group's successor started at the first record, despite `latest` | One entry of a listing stands for all reset markers of a shard, and its deletion reached one half. | The deletion lists again until no marker remains. |
+
+Shares that follow each half's size were not built. They would remove the wait, but a shard that is alone on its brokers would then need another rule to gain capacity.
+
+| Checked | Result |
+|---|---|
+| 16 splits on 4 real brokers. Within 30 ms of 12 of them, the leader, a follower, both or all brokers were killed, or one was paused. | Two transactional Java copiers with a pattern, one transaction in six aborted: each of 37,056 records once. librdkafka groups of both protocols: no offset went back. 1,571 listings were complete, 6 named an unavailable shard, and 5 failed. |
+| Data of 0.3, with 52,000 ranges in one shard | It became four shards, with every topic, offset and record. |
+| 150 simulator seeds with one to three splits: a power loss of all brokers during the last, also twice or with a wiped disk, and a disk from before all splits | No violation |
+| Seed 71533 at `916adb36`: a split 90 ms after a voter's journal failed, and then a wiped voter | The parent would have survived. The cause was the empty replica that a vote request started; with only `8851a408` added, the seed passes. A split cannot exclude a voter that has just failed, so it gets no further wait. |
+| The usage's check of the epoch | Its test passed without it, because the digest of the active segments causes a retry. It now also runs without active segments, and then fails without the check. |
+
+Not checked: splits with security enabled, and transactions and groups in `bin/simulate`.

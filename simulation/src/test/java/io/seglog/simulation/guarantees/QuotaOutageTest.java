@@ -65,6 +65,32 @@ class QuotaOutageTest {
     assertThat(fixture.appendFailures).allMatch(Failures::isRetryable);
   }
 
+  /** One team is at 110% of its quota and the other at 85%, so a half omitted or doubled shows. */
+  @Test
+  void keepsEachVerdictWhileShardsSplit() {
+    for (int index = 0; index < 10; index++) {
+      for (String topic : List.of("team." + index, "small." + index)) {
+        fixture.createTopic(topic);
+        sendRecords(topic, topic.startsWith("team.") ? 22 : 17);
+      }
+    }
+    setQuotas(Map.of("team.", QUOTA_RECORD_COUNT, "small.", QUOTA_RECORD_COUNT));
+    fixture.runSeconds(10);
+    fixture.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(40));
+
+    for (int round = 0; round < 12; round++) {
+      fixture.admin.splitShard(fixture.cluster.getShardMap().listShards().get(round), _ -> {});
+      fixture.sendRecord("team.0");
+      fixture.sendRecord("small.0");
+      fixture.simulator.runFor(Duration.ofMillis(830));
+    }
+    fixture.awaitAppends();
+
+    assertThat(fixture.cluster.getShardMap().listShards()).hasSize(16);
+    assertThat(fixture.getRecordIds("team.0")).hasSize(22);
+    assertThat(fixture.getRecordIds("small.0")).hasSize(17 + 12);
+  }
+
   @Test
   void countsSegmentWhoseSealAwaitsDeadShard() {
     List<Integer> deadIds = fixture.getShard(0).getVoterIdsList();

@@ -19,9 +19,12 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.UsageReport;
+import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.config.Settings;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.ControlLoop;
+import io.seglog.server.usage.UsageServices;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -248,20 +251,44 @@ class ShardSplitTest {
         () -> fixture.cluster.getShardMap().listShards().size() > 2, TIMEOUT);
   }
 
-  @Test
-  void reportsSameUsageOrMissingShardDuringSplit() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 16})
+  void reportsSameUsageOrMissingShardDuringSplit(int activeTopicCount) {
     var fixture = new RecoveryFixture(12, 5);
-    createWrittenTopics(fixture);
-    fixture.runSeconds(2);
+    // The digest of an active segment would reveal the omission of its topic, and cause a retry.
+    createWrittenTopics(fixture).stream()
+        .skip(activeTopicCount)
+        .forEach(name -> fixture.alterTopic(name, 1, Map.of("segment.ms", "1000")));
+    fixture.runSeconds(5);
     Supplier<UsageReport> usage =
         () -> fixture.requireSuccess(callback -> fixture.admin.getUsage("", 1, callback));
     long expectedBytes = usage.get().getTotal().getStoredBytes();
     fixture.simulator.getNetwork().setLatency(Duration.ofMillis(2), Duration.ofMillis(3));
 
+    // A follower asks the leader after that has applied the split, and before it knows of it.
     for (int round = 0; round < 8; round++) {
-      fixture.admin.splitShard(listShards(fixture).get(round / 2), _ -> {});
-      fixture.simulator.runFor(Duration.ofMillis(3L * round));
-      assertThat(usage.get())
+      ShardInfo shard = listShards(fixture).get(round / 2);
+      ControlLoop follower =
+          fixture
+              .cluster
+              .getBrokers()
+              .get((shard.getLeaderId() + 1) % 5)
+              .findInstance()
+              .orElseThrow()
+              .controlLoop();
+      long splitCount = round;
+      fixture.admin.splitShard(shard, _ -> {});
+      fixture.simulator.runUntil(
+          () -> fixture.cluster.sumCounters().getOrDefault("shard_splits", 0L) > splitCount,
+          TIMEOUT);
+      fixture.simulator.runFor(Duration.ofMillis(2L + round));
+      UsageRequest request = UsageRequest.newBuilder().setLimit(1).build();
+      assertThat(
+              fixture.<UsageReport>requireSuccess(callback ->
+                  follower
+                      .environment()
+                      .eventLoop()
+                      .execute(() -> UsageServices.queryUsage(follower, null, request, callback))))
           .matches(report ->
               report.getMissingShardIdsCount() > 0
                   || report.getTotal().getStoredBytes() == expectedBytes);
