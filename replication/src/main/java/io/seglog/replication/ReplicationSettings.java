@@ -94,6 +94,13 @@ public final class ReplicationSettings {
           "Memory for the ranges that a broker leads, divided among the data loops. A range that is"
               + " read or has an active segment takes about 4 KiB. More move to other brokers.");
 
+  public static final Setting<Boolean> FAIR_SHARES =
+      Setting.ofBoolean(
+          "replication.fair.shares",
+          true,
+          "Whether a congested leader limits a tenant that sends more than all others together, to"
+              + " keep their latency low. It costs that tenant throughput.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           FAILURE_TIMEOUT,
@@ -106,7 +113,8 @@ public final class ReplicationSettings {
           PRODUCER_EXPIRY,
           PRODUCER_STATE_BYTES,
           PRODUCER_CHECKPOINT_BYTES,
-          RANGE_STATE_BYTES);
+          RANGE_STATE_BYTES,
+          FAIR_SHARES);
 
   private ReplicationSettings() {}
 }

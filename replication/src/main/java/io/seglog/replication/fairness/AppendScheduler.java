@@ -212,7 +212,7 @@ public final class AppendScheduler {
     }
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
     if (window == null) {
-      if (isCongested && sharing.isShared() && sharing.isDominated()) {
+      if (isCongested && sharing.isShared()) {
         pauseCounts.removeIdleSeries();
         window = new WindowController(clock, maxWindowCost, congestion.getUsualLatencyNanos());
         lastWaitNanos = nowNanos;

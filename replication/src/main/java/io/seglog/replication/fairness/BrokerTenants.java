@@ -7,13 +7,14 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Sums the reports of all leaders whose appends one broker stores, and decides whether one of their
- * tenants is <em>light</em>: under a quarter of the busiest one. Only such a tenant gains from
- * limits. The rule has no absolute rate, because on a cold or starved broker all tenants are slow.
- * Thread-safe.
+ * Sums the reports of all leaders whose appends one broker stores, and decides whether their
+ * tenants are <em>unequal</em>: one sends more than all others together, and another is
+ * <em>light</em>, with under a quarter of that. A broker stores the appends of at least three
+ * leaders, so one of many equal teams never has half. The rule has no absolute rate, because on a
+ * cold or starved broker all tenants are slow. Thread-safe.
  */
 public final class BrokerTenants {
-  static final int LIGHT_TENANT_FLAG = 1;
+  static final int UNEQUAL_FLAG = 1;
   static final int CONGESTED_FLAG = 2;
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
@@ -50,17 +51,17 @@ public final class BrokerTenants {
 
   private final Map<Integer, Rate> ratesByKey = new HashMap<>();
   private long periodStartNanos;
-  private volatile long lightTenantEndNanos;
+  private volatile long unequalEndNanos;
   private volatile long congestionEndNanos;
 
   public BrokerTenants(long nowNanos) {
     periodStartNanos = nowNanos;
-    lightTenantEndNanos = nowNanos;
+    unequalEndNanos = nowNanos;
     congestionEndNanos = nowNanos;
   }
 
   int getFlags(long nowNanos) {
-    return (nowNanos - lightTenantEndNanos < 0 ? LIGHT_TENANT_FLAG : 0)
+    return (nowNanos - unequalEndNanos < 0 ? UNEQUAL_FLAG : 0)
         | (nowNanos - congestionEndNanos < 0 ? CONGESTED_FLAG : 0);
   }
 
@@ -84,16 +85,21 @@ public final class BrokerTenants {
     periodStartNanos = nowNanos;
     ratesByKey.values().forEach(rate -> rate.completePeriod(nowNanos));
     ratesByKey.values().removeIf(rate -> nowNanos - rate.lastAppendNanos > MEMORY_NANOS);
-    long maxCost = 0;
+    var busiest = new Rate();
+    long peakSum = 0;
     for (Rate rate : ratesByKey.values()) {
-      maxCost = Math.max(maxCost, rate.averageCost);
+      busiest = rate.averageCost > busiest.averageCost ? rate : busiest;
+      peakSum += rate.peakCost;
+    }
+    if (busiest.averageCost <= peakSum - busiest.peakCost) {
+      return;
     }
     for (Rate rate : ratesByKey.values()) {
       long endNanos = rate.lastAppendNanos + MEMORY_NANOS;
       if (rate.periodCount == MIN_PERIOD_COUNT
-          && MIN_RATE_RATIO * rate.peakCost < maxCost
-          && endNanos - lightTenantEndNanos > 0) {
-        lightTenantEndNanos = endNanos;
+          && MIN_RATE_RATIO * rate.peakCost < busiest.averageCost
+          && endNanos - unequalEndNanos > 0) {
+        unequalEndNanos = endNanos;
       }
     }
   }

@@ -11,8 +11,8 @@ final class CongestionDetector {
 
   private static final int TARGET_LIFETIME_TICKS = 1200;
 
-  /** The usual latency follows in about a second, so the start of a flood hardly raises it. */
-  private static final int USUAL_LATENCY_TICKS = 20;
+  /** The usual latency follows in about two seconds, so the start of a flood hardly raises it. */
+  private static final int USUAL_LATENCY_TICKS = 40;
 
   private long thresholdNanos = MIN_THRESHOLD_NANOS;
   private int thresholdAgeTicks;
@@ -28,8 +28,11 @@ final class CongestionDetector {
     return usualLatencyNanos;
   }
 
+  /** Ignores a sample between slow ones, which is no evidence that the load fits. */
   void addUsualLatency(long latencyNanos) {
-    usualLatencyNanos += (latencyNanos - usualLatencyNanos) / USUAL_LATENCY_TICKS;
+    if (slowTickCount == 0) {
+      usualLatencyNanos += (latencyNanos - usualLatencyNanos) / USUAL_LATENCY_TICKS;
+    }
   }
 
   /** Returns whether the loop is congested. */

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sums the cost of the appends that one loop leads, by tenant and period. */
 final class LedTenants {
-  private static final int DOMINANT_SHARE_DIVISOR = 4;
-
   private static final class Total {
     long cost;
   }
@@ -18,12 +16,6 @@ final class LedTenants {
   private Map<String, Total> totalsByTenant = new HashMap<>();
   private @Nullable String lastTenantName;
   private Total lastTotal = new Total();
-  private boolean dominated;
-
-  /** Returns whether one tenant had a quarter of the cost of the last period with appends. */
-  boolean isDominated() {
-    return dominated;
-  }
 
   @SuppressWarnings("ReferenceEquality") // A cache, which equal instances may miss.
   void addCost(String tenantName, long cost) {
@@ -48,8 +40,6 @@ final class LedTenants {
             .sorted(Comparator.comparingInt(TenantCost::cost).reversed())
             .limit(TenantReport.MAX_TENANT_COUNT)
             .toList();
-    long loopCost = totalsByTenant.values().stream().mapToLong(total -> total.cost).sum();
-    dominated = costs.getFirst().cost() >= loopCost / DOMINANT_SHARE_DIVISOR;
     totalsByTenant = new HashMap<>();
     lastTenantName = null;
     return new TenantReport(costs);

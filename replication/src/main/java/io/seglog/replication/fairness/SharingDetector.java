@@ -1,15 +1,15 @@
 package io.seglog.replication.fairness;
 
 import static io.seglog.replication.fairness.BrokerTenants.CONGESTED_FLAG;
-import static io.seglog.replication.fairness.BrokerTenants.LIGHT_TENANT_FLAG;
+import static io.seglog.replication.fairness.BrokerTenants.UNEQUAL_FLAG;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.seglog.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects whether the appends that one loop leads share a broker with those of a light tenant, and
- * whether such a broker is congested. That tenant may be led anywhere, so leaders send each {@link
+ * Detects whether the appends that one loop leads share a broker whose tenants are unequal, and
+ * whether such a broker is congested. A tenant may be led anywhere, so leaders send each {@link
  * TenantReport} to their followers, which answer with the flags of their {@link BrokerTenants}.
  */
 public final class SharingDetector {
@@ -24,7 +24,7 @@ public final class SharingDetector {
   /** The union of the followers' flags since the last tick. */
   private int followerFlags;
 
-  private long followerLightTenantEndNanos;
+  private long followerUnequalEndNanos;
   private boolean shared;
 
   /** All loops of a broker have the same {@code brokerTenants}, because they share its disk. */
@@ -32,7 +32,7 @@ public final class SharingDetector {
     this.clock = clock;
     this.brokerTenants = brokerTenants;
     periodStartNanos = clock.getNanoTime();
-    followerLightTenantEndNanos = periodStartNanos;
+    followerUnequalEndNanos = periodStartNanos;
   }
 
   /** Returns the report for this loop's followers, which is a new instance for each period. */
@@ -69,12 +69,12 @@ public final class SharingDetector {
     if (isLoopCongested) {
       brokerTenants.recordCongestion(nowNanos);
     }
-    if ((followerFlags & LIGHT_TENANT_FLAG) != 0) {
-      followerLightTenantEndNanos = nowNanos + FOLLOWER_FLAG_LIFETIME_NANOS;
+    if ((followerFlags & UNEQUAL_FLAG) != 0) {
+      followerUnequalEndNanos = nowNanos + FOLLOWER_FLAG_LIFETIME_NANOS;
     }
     int flags = brokerTenants.getFlags(nowNanos) | followerFlags;
     followerFlags = 0;
-    shared = (flags & LIGHT_TENANT_FLAG) != 0 || nowNanos - followerLightTenantEndNanos < 0;
+    shared = (flags & UNEQUAL_FLAG) != 0 || nowNanos - followerUnequalEndNanos < 0;
     return (flags & CONGESTED_FLAG) != 0;
   }
 
@@ -84,10 +84,5 @@ public final class SharingDetector {
 
   boolean isShared() {
     return shared;
-  }
-
-  /** Returns whether one tenant can be the cause of this loop's congestion. */
-  boolean isDominated() {
-    return ledTenants.isDominated();
   }
 }

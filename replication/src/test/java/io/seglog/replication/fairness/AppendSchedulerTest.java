@@ -111,6 +111,20 @@ final class AppendSchedulerTest {
     assertThat(runTicks(3, load)).isFalse();
   }
 
+  /** The last team's other ranges are led elsewhere. */
+  @Test
+  void neverLimitsEqualTeamsBesideSmallPartOfAnother() {
+    Runnable load =
+        () -> {
+          for (String prefix : List.of("first.", "second.", "third.")) {
+            sendBatch(new AppendSender(null), prefix, LARGE_BATCH_BYTES);
+          }
+          sendBatch(new AppendSender(null), "fourth.", 100);
+        };
+
+    assertThat(runTicks(3, load)).isFalse();
+  }
+
   private void startLimits() {
     Runnable load =
         () -> {

@@ -183,6 +183,19 @@ class AppendShareTest {
   }
 
   @Test
+  void neverLimitsWhenDisabled() {
+    cluster = new SharedCluster(1, /* sharesAppends= */ false);
+    limitDisks();
+    cluster.createTopic(LIGHT_TOPIC, RANGE_COUNT);
+    cluster.createTopic(FLOOD_TOPIC, RANGE_COUNT);
+    cluster.startFlood(FLOOD_TOPIC, RANGE_COUNT, LARGE_VALUE_BYTES, 300);
+
+    var _ = cluster.measureLatency(LIGHT_TOPIC, RANGE_COUNT);
+
+    assertThat(cluster.sumPauses()).isEmpty();
+  }
+
+  @Test
   void neverLimitsTheOnlyTenant() {
     limitDisks();
     cluster.createTopic(FLOOD_TOPIC, RANGE_COUNT);

@@ -16,6 +16,7 @@ import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.RecordCursor;
+import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -47,6 +48,10 @@ final class SharedCluster {
   private final Map<String, Long> floodBytesByTopic = new HashMap<>();
 
   SharedCluster(int dataLoopCount) {
+    this(dataLoopCount, /* sharesAppends= */ true);
+  }
+
+  SharedCluster(int dataLoopCount, boolean sharesAppends) {
     fixture =
         new ClusterFixture(
             3,
@@ -54,6 +59,7 @@ final class SharedCluster {
             settings ->
                 settings
                     .withValue(BrokerSettings.DATA_LOOP_COUNT, dataLoopCount)
+                    .withValue(ReplicationSettings.FAIR_SHARES, String.valueOf(sharesAppends))
                     .withValue(StorageSettings.CACHE_BYTES, "16MiB")
                     .withValue(StorageSettings.FILE_BYTES, "8MiB"));
     lightProducer = createProducer(ProducerConfig.DEFAULT);
