@@ -237,12 +237,23 @@ public class BrokerLink {
     return false;
   }
 
-  /** Opens a connection and pings the broker. Returns false if a connection exists. */
-  final boolean tryConnect() {
+  /**
+   * Opens a connection, and runs {@code answerTask} if a ping is answered. Returns false if a
+   * connection exists.
+   */
+  final boolean tryConnect(Runnable answerTask) {
     if (channel != null) {
       return false;
     }
-    call(ClientMethods.PING, Empty.getDefaultInstance(), PING_TIMEOUT_NANOS, (_, _) -> {});
+    call(
+        ClientMethods.PING,
+        Empty.getDefaultInstance(),
+        PING_TIMEOUT_NANOS,
+        (result, _) -> {
+          if (result.isSuccess()) {
+            answerTask.run();
+          }
+        });
     return true;
   }
 

@@ -61,6 +61,7 @@ public final class ControlClient {
   private final AttemptWindow window;
   private final BooleanSupplier hasRecentTimeout;
   private long nextConnectNanos;
+  private boolean isConnectUnanswered;
   private int preferredIndex;
   private int fallbackIndex;
   private long nextFallbackNanos;
@@ -179,7 +180,7 @@ public final class ControlClient {
       BrokerLink link = getLink(firstIndex + i);
       if (!skippedIndexes.contains((firstIndex + i) % addressCount)
           && link.checkAvailable()
-          && checkResponsive(link)
+          && checkResponsive((firstIndex + i) % addressCount)
           && link.getPendingCallCount() < bestCallCount) {
         bestIndex = (firstIndex + i) % addressCount;
         bestCallCount = link.getPendingCallCount();
@@ -191,17 +192,33 @@ public final class ControlClient {
   /**
    * After a timeout, a new connection may be silent for seconds before it fails, and its broker may
    * have failed too, or left long ago. Requests therefore wait for the first broker that answers,
-   * while connections open at intervals.
+   * while connections open at intervals. Adjacent addresses often share a rack, so a connection
+   * that follows an unanswered one goes to a random broker.
    */
-  private boolean checkResponsive(BrokerLink link) {
-    if (link.hasAnswered() || !hasRecentTimeout.getAsBoolean()) {
+  private boolean checkResponsive(int index) {
+    if (getLink(index).hasAnswered() || !hasRecentTimeout.getAsBoolean()) {
       return true;
     }
     long nowNanos = environment.clock().getNanoTime();
-    if (nowNanos - nextConnectNanos >= 0 && link.tryConnect()) {
+    if (nowNanos - nextConnectNanos >= 0
+        && ((isConnectUnanswered
+                && tryConnect(environment.random().nextInt(brokers.getAddresses().size())))
+            || tryConnect(index))) {
       nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
+      isConnectUnanswered = true;
     }
     return false;
+  }
+
+  /** The broker becomes the fallback when it answers, so that the waiting requests find it. */
+  private boolean tryConnect(int index) {
+    BrokerLink link = getLink(index);
+    return link.getOutage() == null
+        && link.tryConnect(() -> {
+          isConnectUnanswered = false;
+          fallbackIndex = index;
+          nextFallbackNanos = environment.clock().getNanoTime() + FALLBACK_INTERVAL_NANOS;
+        });
   }
 
   private final class Request<Q extends MessageLite, R extends MessageLite> {
