@@ -47,10 +47,15 @@ final class ClusterProbe {
     return hash >= shard.getFirstHash() && hash <= shard.getLastHash();
   }
 
-  /** Returns the live brokers in id order. */
-  List<BrokerInfo> listBrokers() {
+  List<BrokerDescription> describeLiveBrokers() {
     return describeCluster().getBrokersList().stream()
         .filter(broker -> broker.getLiveness() != Liveness.DEAD && !broker.getLost())
+        .toList();
+  }
+
+  /** Returns the live brokers in id order. */
+  List<BrokerInfo> listBrokers() {
+    return describeLiveBrokers().stream()
         .map(BrokerDescription::getInfo)
         .sorted(Comparator.comparingInt(BrokerInfo::getBrokerId))
         .toList();

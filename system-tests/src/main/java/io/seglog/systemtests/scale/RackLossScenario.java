@@ -1,6 +1,6 @@
 package io.seglog.systemtests.scale;
 
-import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerDescription;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.systemtests.scale.FaultPlan.Action;
@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,20 +41,26 @@ final class RackLossScenario implements Scenario {
 
   @Override
   public FaultPlan planFault() {
-    var racks =
-        new ArrayList<>(
-            context.probe.listBrokers().stream()
-                .collect(
-                    Collectors.groupingBy(
-                        broker -> broker.getDatacenter() + "/" + broker.getRack(),
-                        Collectors.mapping(BrokerInfo::getBrokerId, Collectors.toList())))
-                .entrySet());
-    ClusterHealth health =
-        context.probe.getHealth(racks.stream().flatMap(rack -> rack.getValue().stream()).toList());
+    Map<String, List<BrokerDescription>> brokersByRack =
+        context.probe.describeLiveBrokers().stream()
+            .collect(
+                Collectors.groupingBy(
+                    broker -> broker.getInfo().getDatacenter() + "/" + broker.getInfo().getRack()));
+    // The shards' exact counts for all brokers are too large a response in a large cluster.
     var fullestRack =
         Collections.max(
-            racks, Comparator.comparingLong(rack -> countActiveSegments(health, rack.getValue())));
-    return FaultPlan.create(action, fullestRack.getValue(), fullestRack.getKey());
+            brokersByRack.entrySet(),
+            Comparator.comparingLong(rack ->
+                rack.getValue().stream()
+                    .mapToLong(broker -> broker.getLoad().getActiveReplicaCount())
+                    .sum()));
+    return FaultPlan.create(
+        action,
+        fullestRack.getValue().stream()
+            .map(broker -> broker.getInfo().getBrokerId())
+            .sorted()
+            .toList(),
+        fullestRack.getKey());
   }
 
   @Override
