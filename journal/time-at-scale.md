@@ -9,8 +9,10 @@
 4. The first run collapsed during the start, so questions 1 and 2 stayed open. The simulator shows the fix only up to 96 brokers, and without the cost of real packets. Does it hold on the same cluster?
 5. Do the brief's three failures hold at its full count of 4,000 brokers, 512 shards, 400,000 topics and 5.2 million ranges? The simulator has no cost for real packets, connections or heaps. At 10 brokers per 4 cores the hosts are already
    80% busy, so the smallest cluster for this has 400 such hosts, and 50 for the clients.
+6. The return of a data center stalled appends for 17 s, and its fixes are shown only in the simulator. One machine's scenario has no clients on the side that is cut off. Do they help on real hosts? The ratio of ranges, clients and
+   cores per shard decides that, so 27 broker hosts and 6 client hosts suffice.
 
-**This is not the user's full size.** That is 4,000 brokers of 32 cores, and 2,048 cores were the most that could be had.
+**This is not the user's full size.** That is 4,000 brokers of 32 cores. The largest cluster that could be had was 2,048 cores, so the brokers are small, and the rates far lower.
 
 ## Method
 
@@ -24,7 +26,7 @@ The faults ran one after another at 25,000 records/s. All 33.6 million records w
 
 | | Create 100,000 topics | First record in 1.3 million ranges | 25,000 records/s | 1 million/s offered | Silent rack | Data center cut off | Its return |
 |---|---|---|---|---|---|---|---|
-| **Took** | 5.1 s | 41.7 s | p50 12 to 17 ms, p99 120 to 230 ms | 750,000/s; p50 1.8 s, p99 39 s | Stall 6.9 s | Stall 4.4 s | Stall 16.9 s |
+| **Took** | 5.1 s | 41.7 s | p50 12 to 17 ms, p99 120 to 230 ms | 750,000/s; p99 25 s | Stall 6.9 s | Stall 4.4 s | Stall 16.9 s |
 | **Limit** | 0.05 s | 1 s | 5.5 ms | 1.2 million/s | 0.8 s | 0.8 s | None needed |
 | Client hosts done: half; 90%; last | 3.8; 4.1; 5.1 s | 32.8; 33.0; 41.6 s | | | 1.9; 2.5; 6.9 s | | 14.0; 16.7; 16.9 s |
 | Broker hosts done: half; 90%; last | 5; 5; 5 s | 32; 38; 39 s | | | 20; 25; over 25 s | 32; 37; 40 s, with the return | |
@@ -62,6 +64,40 @@ over 40% of that on ten hosts, which probably caused most of the 920,000 planned
 | 50 brokers join: all take appends; the least loaded at 30 s; longest append | 12.6 s; none; 2.7 s, which the baselines also reach | 10 s; half its share; 250 ms |
 | 50 brokers leave | 131 s | |
 | Private memory of a broker, mean and maximum; threads | 150 and 226 MB; up to 33 | 100 MB; 24 |
+
+## The table: 3,800 brokers on a4b73d31
+
+There were 400 broker hosts and 50 client hosts, 512 shards, 400,000 topics and 5.2 million ranges. The other 200 brokers were to join later.
+
+| | Initialize | Create 400,000 topics | First record in each range | No load | 100,000 records/s† | Silent rack and 20,000 creations† |
+|---|---|---|---|---|---|---|
+| **Took** | 68 s | 14.5 s | 99 s | 0.07 cores per broker | p50 34 ms, p99 301 ms | Stall 7.2 s; topics 3.3 s |
+| **Limit**, counted as above | A few seconds | 0.05 s | 1 s | Gossip's probes | 5.5 ms | 0.8 s |
+| Client hosts done: half; 90%; last | | 9.2; 11.1; 14.5 s | 68; 74; 99 s | | | 2.0; 5.7; 7.2 s |
+| Broker hosts done: half; 90%; last | 61; 61; 73 s | 13; 13; 15 s | 59; 61; 81 s | | | 30; 40; 44 s |
+| Computing: loops; compiler and collector | 11; 4% | 14; 3% | 34; 8% | 10; 1% | 24; 2% | 25; 2% |
+| Sending | 10% | 14% | 29% | 15% | 25% | 26% |
+| Disk threads; other threads | 0; 4% | 3; 3% | 3; 4% | 0; 3% | 6; 4% | 5; 3% |
+| Stolen; idle | 13; 58% | 12; 51% | 13; 9% | 15; 56% | 13; 27% | 12; 27% |
+| A loop runs; waits for a core | 6; 7% | 7; 8% | 17; 53% | 5; 5% | 13; 21% | 13; 22% |
+| The last tenth of the broker hosts | 1.1 cores stolen instead of 0.3 | 0.6 stolen instead of 0.2 | Like the others | | 1.6 stolen instead of 0.3 | They held the rack's followers |
+
+† **The planned scenarios did not run.** After the first steady phase, whose p99 was 19 s, the coordinating generator asked for the segment counts of all brokers, timed out and exited. I waited for a line in its log instead of watching its
+process, and noticed that only after 4.5 minutes, which used up the time for the stampede, the growth and the outage. These two columns are from `seglog bench` on 480,000 further ranges, with a rack paused by hand. Four of its
+50 generators are missing from them: one had not ended, and three failed with "no broker is reachable". Two of those three had lost 3 to 5 of their 8 cores, and stalled for 12 and 21 s.
+
+The initialization waited for the slowest hosts to start their brokers: the median host took 42 s, and the last 108 s. No broker exited, and no shard split.
+
+| Per broker or range | 1,000 | 3,800 | |
+|---|---|---|---|
+| CPU time per range for the first records | 6.4 ms | 14.9 ms | The reads per range rose from 2.7 to 4.6, and the planned rolls from 0.08 to 0.22. |
+| Degradations in that phase, per 100 brokers | 5 | 11 | Each rolls about 3,000 segments, most of them quiet. |
+| Gossip during the first steady phase | 18 KB/s | 54 KB/s | A suspicion or a degradation goes to every broker, and their number grows with the cluster. |
+
+| Found at this size | Change |
+|---|---|
+| A client whose broker fell silent tried the next addresses, which were in the same rack, and did not use a connection that was answered after its fallback had changed. | It connects to random brokers, and the first that answers becomes the fallback. `BrokerSelectionTest`: up to 9.2 s before, under 4 s now. |
+| The scenario selected its rack from 512 shards' counts for 3,800 brokers. | It uses the load reports. |
 
 ## The collapse of the first run
 
@@ -104,3 +140,15 @@ direct calls; pings slow down while requests wait; and the shard clients share o
 
 These hosts mostly measure the hypervisor. At 10,000 records/s, the client hosts that lost over 4 of their 8 cores had a p50 of 31 to 42 ms, and those that lost under one 14 to 18 ms. The broker uses 0.7 to 1.0 cores, and the tunnel 0.9 at every rate.
 The run says nothing about the target of 25 ms, except that a slow host sets the tail of its teams.
+
+## What stands in the way
+
+No phase is within twice its limit.
+
+- **The cost of a message.** At 25 records/s per broker, a record takes 6 to 7 ms of broker CPU time, and its own path about 2.2 ms on one machine. The rest is gossip, Raft rounds for lookups and rolls, probes and sweeps, none above 15%
+  of the profile. Each is a wake-up with cold caches. Less of it needs fewer, larger brokers per host, or one process for all brokers of a host.
+- **Slow hosts are part of the load.** About a tenth lose a core or more at any time, and which ones changes within minutes. Handing over their quiet ranges costs about 8% of the CPU time, by estimate. Leaving those ranges
+  would keep a third of a slow broker's records slow at this rate, so it was not built.
+- **A producer's lookups are on the path of an append.** About one record in ten waits for a fresh range count, by the producer's limit of 3 lookups per second. At the user's rates every topic is busy, and none waits.
+- **One loop serves a stampede,** at about 0.3 ms per connection on a third of a core.
+- **Suspicions and degradations reach every broker,** so gossip per broker triples from 1,000 to 3,800 on such hosts.
