@@ -16,6 +16,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Reads from the reader's data center](follower-reads.md)
 - [The failover stall, and the cost of rolls](failover.md)
 - [The cost of a lost leader, and a budget for background work](failover-cost.md)
+- [The timeline of a data center outage and of its return](failover-timeline.md)
 - [Surviving the second data center outage](datacenter-outages.md)
 - [Recovery with damaged, full and lost replicas](recovery-faults.md)
 - [Repair: stateless orders, and one reconciliation loop](repair.md)
