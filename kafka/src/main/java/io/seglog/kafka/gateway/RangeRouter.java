@@ -79,7 +79,7 @@ public final class RangeRouter {
         result -> {
           Entry entry = entriesByRange.findValue(rangeId);
           Result<Route> route =
-              entry != null && result.isFailure() && Failures.isRetryable(result.getFailure())
+              entry != null && !supersedesRoute(result, entry.route())
                   ? Result.ofValue(entry.route())
                   : result;
           if (route.isSuccess()) {
@@ -89,6 +89,13 @@ public final class RangeRouter {
           }
           callback.accept(route);
         });
+  }
+
+  /** A load that the shard does not answer in time may report an outdated route. */
+  private static boolean supersedesRoute(Result<Route> loaded, Route knownRoute) {
+    return loaded.isSuccess()
+        ? loaded.getValue().getEpoch() >= knownRoute.getEpoch()
+        : !Failures.isRetryable(loaded.getFailure());
   }
 
   /**

@@ -72,6 +72,16 @@ class RangeRouterTest {
     assertThat(callLeader(1).isSuccess()).isEqualTo(expectsSuccess);
   }
 
+  /** While the shard is unavailable, a load is answered by this broker's former route. */
+  @Test
+  void keepsFailedRouteIfLoadReturnsOlderOne() {
+    router.recordRoute(RANGE_ID, createRoute(2));
+    assertThat(callLeader(3).isSuccess()).isFalse();
+
+    assertThat(callLeader(2).isSuccess()).isTrue();
+    assertThat(attemptedIds).containsExactly(2, 2);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 2", "3, 3"})
   void selectsNewerOfRecordedAndDescribedRoute(int describedId, int expectedId) {
