@@ -116,6 +116,7 @@ final class ScriptedCluster {
   final List<RpcNode> rpcNodes = new ArrayList<>();
   final List<Operation> operations = new ArrayList<>();
   final List<Integer> readBrokerIds = new ArrayList<>();
+  final List<Integer> subscribedRangeIndexes = new ArrayList<>();
   Consumer<Append> appendScript = Append::commitBatch;
 
   /** May modify the batches that a broker is about to return for a read. */
@@ -209,7 +210,7 @@ final class ScriptedCluster {
         MessageType.SUBSCRIPTION_COMMAND,
         (channel, payload) ->
             SubscriptionFrames.readCommands(
-                payload, new CatchUpRedirector(channel, getEndOffset())));
+                payload, new CatchUpRedirector(channel, getEndOffset(), subscribedRangeIndexes)));
     environment
         .network()
         .listen(
@@ -284,10 +285,11 @@ final class ScriptedCluster {
   }
 
   /** Treats every stored record as sealed, and pushes nothing. */
-  private record CatchUpRedirector(RpcChannel channel, long endOffset)
+  private record CatchUpRedirector(RpcChannel channel, long endOffset, List<Integer> rangeIndexes)
       implements SubscriptionFrames.CommandHandler {
     @Override
     public void onSubscribe(int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
+      rangeIndexes.add(rangeId.index());
       if (offset < endOffset) {
         ByteBuf frame = channel.allocateMessage(MessageType.PUSH, 0);
         SubscriptionFrames.writeCatchUpRequired(frame, subscriptionId);

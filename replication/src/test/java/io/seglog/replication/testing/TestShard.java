@@ -50,7 +50,9 @@ public final class TestShard {
   private int maxProducerStateBytes = Integer.MAX_VALUE;
   private ErrorCode sealRefusalCode = ErrorCode.INVALID_REQUEST;
   private Duration extraLatency = Duration.ZERO;
+  private Duration deferrableDelay = Duration.ZERO;
   private int refusedSealCount;
+  private int deferrableSealCount;
 
   TestShard(Simulator simulator) {
     this.simulator = simulator;
@@ -144,8 +146,12 @@ public final class TestShard {
       @Override
       public void submitOperation(
           Operation operation, long timeoutNanos, Consumer<Result<OperationResult>> callback) {
+        if (operation.getDeferrable() && operation.hasSealAndOpen()) {
+          deferrableSealCount++;
+        }
         simulator.schedule(
-            Duration.ofNanos(drawLatencyNanos()),
+            (operation.getDeferrable() ? deferrableDelay : Duration.ZERO)
+                .plusNanos(drawLatencyNanos()),
             () -> {
               Access access = accessByBrokerId.getOrDefault(brokerId, Access.NORMAL);
               Result<OperationResult> result =
@@ -186,6 +192,15 @@ public final class TestShard {
   /** Delays each request and each reply by {@code extraLatency}. */
   public void setExtraLatency(Duration extraLatency) {
     this.extraLatency = extraLatency;
+  }
+
+  /** Delays the execution of each deferrable operation by {@code deferrableDelay}. */
+  public void setDeferrableDelay(Duration deferrableDelay) {
+    this.deferrableDelay = deferrableDelay;
+  }
+
+  public int getDeferrableSealCount() {
+    return deferrableSealCount;
   }
 
   private long drawLatencyNanos() {
