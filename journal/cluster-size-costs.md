@@ -58,3 +58,17 @@ I expected that to leave 150,000 segments on the rack. Topic runs spread leaders
 
 The first small test never gave a new broker an append. Its 200 topics had started on 8 leaders, so the steady traffic was one range per broker after balancing, which cannot be divided. The simulation now
 adds wide topics until every broker leads four. The first stampede could silence two replicas of an unrelated segment, which then waits by design; it now chooses its victims within the guarantees.
+
+## Independent review
+
+A status with counts for all brokers, which clients before 0.4 always request, asked all shards at once: 47 MB of encoded answers at 3,800 brokers and 512 shards. It did not finish within 2 minutes on brokers
+with 256 MiB. A list of broker ids had no limit either, and was copied into every shard's request. Pending shard requests now cover at most 131,072 detailed brokers, which is 35 shards at that size, and a longer
+list means all brokers. `DetailedHealthTest` checks the window; its duration at that size was not measured. A refusal was the alternative, but would end `cluster status` of 0.3 in every large cluster. Omitting the
+counts would report brokers as empty.
+
+Reading found no stale value in the views: each user reads only fields within its view's scope, and broker arrays are keyed by listener and version. Every replica set that needs a step schedules another scan
+within a minute, so a missed trigger delays a repair but does not prevent it. Stop blockers do not depend on the selected brokers, and both decisions that use counts name their broker. A decoded snapshot is
+installed only at its own position, within a Raft request.
+
+Three weaknesses remain, all from reading. Each shard compares its decoded snapshot with the heap budget alone, so simultaneous transfers can exceed it briefly. A replica that stops while it decodes keeps the
+result for as long as the replica is referenced. The status starts again whenever a shard has split during its scan, so it can time out while hundreds of shards split.

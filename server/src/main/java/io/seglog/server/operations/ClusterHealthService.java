@@ -12,6 +12,7 @@ import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.server.ControlLoop;
 import java.util.List;
@@ -24,6 +25,9 @@ import java.util.function.Consumer;
 /** Asks every shard for the state of its segments and of its Raft group. */
 public final class ClusterHealthService {
   private static final long SHARD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
+
+  /** Limits the detailed brokers of all pending shard requests, about 3 MB of their answers. */
+  static final int MAX_PENDING_DETAIL_COUNT = 1 << 17;
 
   private final ControlLoop control;
   private final BrokerCaller caller;
@@ -101,9 +105,13 @@ public final class ClusterHealthService {
       ClusterHealthRequest request,
       HealthReport report,
       Consumer<Result<ClusterHealth>> callback) {
+    var limiter =
+        new ConcurrencyLimiter(control.environment().eventLoop(), computeShardWindowSize(request));
     FanOut.<ShardInfo, Boolean>collectValues(
         shards,
-        (shard, done) -> inspectShard(shard, request, report, () -> done.accept(true)),
+        (shard, done) ->
+            limiter.startOrQueueTask(
+                taskDone -> inspectShard(shard, request, report, () -> taskDone.accept(true)), done),
         _ ->
             new QuorumGuard(control.membership(), caller)
                 .listUsableVoters(
@@ -112,6 +120,14 @@ public final class ClusterHealthService {
                       voters.forEach(report::addUnavailableVoters);
                       callback.accept(Result.ofValue(report.buildHealth()));
                     }));
+  }
+
+  private int computeShardWindowSize(ClusterHealthRequest request) {
+    int detailCount =
+        request.hasDetailedBrokers()
+            ? request.getDetailedBrokers().getBrokerIdsCount()
+            : control.membership().getMemberCount();
+    return Math.ceilDiv(MAX_PENDING_DETAIL_COUNT, Math.max(1, detailCount));
   }
 
   private void inspectShard(

@@ -58,7 +58,12 @@ final class SharedHealthCheck {
         requests.stream()
             .flatMap(request -> request.getDetailedBrokers().getBrokerIdsList().stream())
             .distinct()
+            .limit(ClusterHealthService.MAX_PENDING_DETAIL_COUNT + 1)
             .toList();
+    if (brokerIds.size() > ClusterHealthService.MAX_PENDING_DETAIL_COUNT) {
+      // All brokers are fewer than the requested ids.
+      return ClusterHealthRequest.getDefaultInstance();
+    }
     return ClusterHealthRequest.newBuilder()
         .setDetailedBrokers(BrokerSelection.newBuilder().addAllBrokerIds(brokerIds))
         .build();
