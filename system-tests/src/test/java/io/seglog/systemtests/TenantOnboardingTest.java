@@ -52,11 +52,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Stored users, rules and quotas, through Kafka's admin client and the command line. */
+/**
+ * Stored users, rules and quotas, through Kafka's admin client and the command line. The
+ * simulator's {@code StoredPolicyTest} and {@link SecurityReloadTest} check the time that a change
+ * takes to reach all brokers.
+ */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class TenantOnboardingTest {
-  private static final Duration PROPAGATION_LIMIT = Duration.ofSeconds(2);
-
   private SecurityFiles files;
   private TestCluster cluster;
   private Admin admin;
@@ -129,7 +131,7 @@ class TenantOnboardingTest {
     var deletion = new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_512);
     admin.alterUserScramCredentials(List.of(deletion)).all().get();
     // A producer that logs in just before the change arrives retries its batch for two minutes.
-    Thread.sleep(PROPAGATION_LIMIT);
+    waitForPolicyCopies();
     assertThat(sendRecord("alice", "team.a")).isEqualTo("unauthenticated");
     assertThatThrownBy(() -> admin.alterUserScramCredentials(List.of(deletion)).all().get())
         .hasCauseInstanceOf(ResourceNotFoundException.class);
@@ -146,7 +148,7 @@ class TenantOnboardingTest {
     cluster.runCommand("user set bob", PASSWORD).requireSuccess();
     cluster.runCommand("access add allow bob read,write topic other").requireSuccess();
     assertThat(cluster.runCommand("user list").requireSuccess()).contains("bob", "operator");
-    Thread.sleep(PROPAGATION_LIMIT);
+    waitForPolicyCopies();
     assertThat(sendRecord("bob", "other")).isEqualTo("stored");
     var config = createConfig("bob");
     config.put("fetch.max.wait.ms", 25_000);
@@ -172,8 +174,7 @@ class TenantOnboardingTest {
 
   @Test
   void letsOnlyAdminChangeCapsAndAuditsIt() throws Exception {
-    files.addUser("capped", "allow capped all topic capped.*");
-    Thread.sleep(PROPAGATION_LIMIT);
+    addFileUser("capped", "allow capped all topic capped.*");
     String option = " --client-config " + files.writePasswordFile("capped", PASSWORD);
     for (String command : List.of("cap capped. --topics 9", "caps", "uncap capped.")) {
       cluster.runCommand("quota " + command + option).requireFailure(1, "NOT_AUTHORIZED");
@@ -201,7 +202,7 @@ class TenantOnboardingTest {
     createUser("creator");
     cluster.runCommand("access add allow creator create cluster").requireSuccess();
     cluster.runCommand("access add deny creator create topic reserved").requireSuccess();
-    Thread.sleep(PROPAGATION_LIMIT);
+    waitForPolicyCopies();
     try (Admin creator = Admin.create(createConfig("creator"))) {
       creator.createTopics(List.of(new NewTopic("created", 1, (short) 3))).all().get();
       assertThatThrownBy(() ->
@@ -212,8 +213,7 @@ class TenantOnboardingTest {
 
   @Test
   void letsNoOperatorOfTheFileGrantItselfTopics(@TempDir Path directory) throws Exception {
-    files.addUser("maintainer", "allow maintainer all cluster");
-    Thread.sleep(PROPAGATION_LIMIT);
+    addFileUser("maintainer", "allow maintainer all cluster");
     String option = " --client-config " + files.writePasswordFile("maintainer", PASSWORD);
     for (String command :
         List.of(
@@ -229,7 +229,7 @@ class TenantOnboardingTest {
           .hasCauseInstanceOf(ClusterAuthorizationException.class);
 
       cluster.runCommand("access add allow maintainer alter cluster").requireSuccess();
-      Thread.sleep(PROPAGATION_LIMIT);
+      waitForPolicyCopies();
       maintainer.createAcls(List.of(binding)).all().get();
     }
   }
@@ -266,6 +266,37 @@ class TenantOnboardingTest {
     assertThatThrownBy(
             () -> alterQuota(new ClientQuotaEntity(Map.of("user", "x")), "request_percentage"))
         .hasMessageContaining("no effect");
+  }
+
+  /** The broker that has confirmed a change has it, so equal versions include that change. */
+  private void waitForPolicyCopies() {
+    TestCluster.waitUntil(
+        "all brokers have the same access_policy_version",
+        () ->
+            cluster.readState().brokers().stream()
+                    .map(broker -> files.readMetric(broker, "access_policy_version"))
+                    .distinct()
+                    .count()
+                == 1);
+  }
+
+  private void addFileUser(String name, String accessLine) throws IOException {
+    long userReloadCount = countReloads("users.conf");
+    long ruleReloadCount = countReloads("access.conf");
+    files.addUser(name, accessLine);
+    int brokerCount = cluster.getBrokerIds().size();
+    TestCluster.waitUntil(
+        "all brokers have reloaded users.conf and access.conf",
+        () ->
+            countReloads("users.conf") >= userReloadCount + brokerCount
+                && countReloads("access.conf") >= ruleReloadCount + brokerCount);
+  }
+
+  private long countReloads(String fileName) {
+    return readLogs()
+        .lines()
+        .filter(line -> line.contains("reloaded") && line.contains(fileName))
+        .count();
   }
 
   private void assertRefused(AclBinding binding, String message) {

@@ -54,6 +54,12 @@ public final class AccessService {
     rewriter = new PolicyRewriter(registers, peers, loader);
     poller = new PolicyPoller(peers, loader, rewriter);
     rpc.getEnvironment().memory().addSource(MemoryKind.ACCESS_POLICY, policy::getHeapBytes);
+    rpc.getEnvironment()
+        .metrics()
+        .registerGauge(
+            "access_policy_version",
+            "The version of this broker's copy of the stored users, rules and quotas.",
+            () -> policy.getState().getVersion());
     rpc.registerMethod(
         PolicyPeers.FETCH_ACCESS,
         call ->

@@ -111,7 +111,8 @@ public final class ClusterHealthService {
         shards,
         (shard, done) ->
             limiter.startOrQueueTask(
-                taskDone -> inspectShard(shard, request, report, () -> taskDone.accept(true)), done),
+                taskDone -> inspectShard(shard, request, report, () -> taskDone.accept(true)),
+                done),
         _ ->
             new QuorumGuard(control.membership(), caller)
                 .listUsableVoters(
