@@ -101,7 +101,10 @@ final class ConcurrentReads {
     }
   }
 
-  /** Fails at the system's limit {@code fs.aio-max-nr}, and in a kernel without these calls. */
+  /**
+   * Fails at the system's limit {@code fs.aio-max-nr}, in a kernel without these calls, and if a
+   * seccomp filter denies {@code io_getevents}, without which no submitted read could be awaited.
+   */
   private boolean ensureContext() {
     if (contextId == 0) {
       events.set(JAVA_LONG, 0, 0);
@@ -109,7 +112,8 @@ final class ConcurrentReads {
         contextId = events.get(JAVA_LONG, 0);
       }
     }
-    return contextId != 0;
+    return contextId != 0
+        && callSystem(platform.getEvents, contextId, 0, 0, events.address()) == 0;
   }
 
   /** Returns only once the kernel has finished every request, because it writes to the memory. */
