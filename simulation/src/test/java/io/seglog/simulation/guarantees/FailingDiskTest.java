@@ -3,6 +3,7 @@ package io.seglog.simulation.guarantees;
 import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
@@ -14,9 +15,13 @@ import io.seglog.server.Broker;
 import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -96,6 +101,48 @@ class FailingDiskTest {
     fixture.runSeconds(3);
     fixture.appendRecords(100);
     fixture.verifyRecords(TOPIC);
+  }
+
+  /** The leader has space and the bursts have no pause, so appends can be in flight at the end. */
+  @Test
+  void storesNoRefusedAppendIfFollowersFillUnderContinuousLoad() {
+    fixture.<TopicInfo>requireSuccess(callback ->
+        fixture.admin.alterTopic(
+            TOPIC, 0, Map.of("segment.bytes", "1073741824"), Set.of(), callback));
+    fixture.appendRecords(100);
+    setDiskSizes(24 << 20);
+    fixture.listActiveReplicas().getFirst().getMachine().getDisk().setTotalBytes(1 << 30);
+    Set<Long> uncertainIds = new HashSet<>();
+    for (long firstId = 100, failureCount = 0; failureCount < 2000; firstId += 100) {
+      IntStream.range(0, 100).forEach(_ -> fixture.sendRecord(TOPIC));
+      fixture.awaitAppends();
+      List<ErrorCode> codes = fixture.appendFailures.stream().map(Failure::getCode).toList();
+      assertThat(codes).isSubsetOf(ErrorCode.DISK_FULL, ErrorCode.OUTCOME_UNKNOWN);
+      if (codes.contains(ErrorCode.OUTCOME_UNKNOWN)) {
+        LongStream.range(firstId, firstId + 100).forEach(uncertainIds::add);
+      }
+      failureCount += codes.size();
+      fixture.appendFailures.clear();
+    }
+    assertThat(uncertainIds).hasSizeLessThanOrEqualTo(100);
+
+    setDiskSizes(1 << 30);
+    fixture.runSeconds(3);
+    fixture.appendRecords(100);
+    var acknowledgedIds = fixture.getRecordIds(TOPIC);
+    Map<Long, Long> readIds = new TreeMap<>();
+    fixture.startConsumer(TOPIC, ConsumerConfig.DEFAULT, readIds);
+    fixture.simulator.runUntil(
+        () -> readIds.containsKey(acknowledgedIds.lastKey()), Duration.ofMinutes(1));
+
+    assertThat(readIds.values()).doesNotHaveDuplicates();
+    readIds
+        .entrySet()
+        .removeIf(
+            entry ->
+                uncertainIds.contains(entry.getValue())
+                    && !acknowledgedIds.containsKey(entry.getKey()));
+    assertThat(readIds).isEqualTo(acknowledgedIds);
   }
 
   @Test
