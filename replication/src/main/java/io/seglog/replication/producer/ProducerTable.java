@@ -533,11 +533,11 @@ public final class ProducerTable {
     }
   }
 
-  /** Returns a power of two that keeps the load factor near or below 0.8, and one entry free. */
   private int getFirstProbedEntry(long producerId) {
     return ((int) Hashes.mixBits(producerId) & slotMask) * ENTRY_LENGTH;
   }
 
+  /** Returns a power of two that keeps the load factor near or below 0.8, and one entry free. */
   private static int computeArrayLength(int entryCount) {
     return Integer.highestOneBit(entryCount + entryCount / 4) * 2 * ENTRY_LENGTH;
   }

@@ -16,8 +16,9 @@ public interface DiskFile extends Closeable {
   /**
    * Reads the block-aligned {@code regions} with concurrent direct requests, and stores them
    * consecutively in the aligned {@code destination}, whose position does not change. Returns false
-   * if this file has no direct access, if the system cannot do that, or if any request fails or is short. The contents of {@code
-   * destination} are then undefined, and {@link #read} reveals the cause.
+   * if this file has no direct access, if the system cannot do that, or if any request fails or is
+   * short. The contents of {@code destination} are then undefined, and {@link #read} reveals the
+   * cause.
    */
   default boolean tryReadRegions(List<Region> regions, ByteBuffer destination) {
     return false;

@@ -112,8 +112,7 @@ final class ConcurrentReads {
         contextId = events.get(JAVA_LONG, 0);
       }
     }
-    return contextId != 0
-        && callSystem(platform.getEvents, contextId, 0, 0, events.address()) == 0;
+    return contextId != 0 && callSystem(platform.getEvents, contextId, 0, 0, events.address()) == 0;
   }
 
   /** Returns only once the kernel has finished every request, because it writes to the memory. */

@@ -97,7 +97,9 @@ final class ConcurrentReadsTest {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment program =
           arena.allocateFrom(
-              JAVA_LONG, instructions.length, arena.allocateFrom(JAVA_LONG, instructions).address());
+              JAVA_LONG,
+              instructions.length,
+              arena.allocateFrom(JAVA_LONG, instructions).address());
       return (int) prctl.invokeExact(PR_SET_NO_NEW_PRIVS, 1L, 0L, 0L, 0L) == 0
           && (int) prctl.invokeExact(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, program.address(), 0L, 0L)
               == 0;

@@ -138,10 +138,9 @@ class FailingDiskTest {
     assertThat(readIds.values()).doesNotHaveDuplicates();
     readIds
         .entrySet()
-        .removeIf(
-            entry ->
-                uncertainIds.contains(entry.getValue())
-                    && !acknowledgedIds.containsKey(entry.getKey()));
+        .removeIf(entry ->
+            uncertainIds.contains(entry.getValue())
+                && !acknowledgedIds.containsKey(entry.getKey()));
     assertThat(readIds).isEqualTo(acknowledgedIds);
   }
 
