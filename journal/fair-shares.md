@@ -41,8 +41,7 @@ These are simulated p99s, on disks of 50 MB/s, against a bound of 25 ms.
 | Any second tenant justifies limits (f6c2c7e9) | On real brokers, three equal teams were throttled in their warm-up: a p50 of 400 to 790 ms, against 15 to 19 | Only a light tenant does (1cffac97). |
 | The lowest latency of any interval is the base (f6c2c7e9) | Noise made it too low. Floods kept 21 to 75% of their rate with large batches, and 27 to 52% with tiny ones. | Only probes measure it (1cffac97). |
 
-The last two changes were not measured on an idle host. On one whose load average was three times its cores, three equal teams were still throttled: each was so slow that it counted as light.
-So is a busy team of which one loop leads little. Leaders would have to exchange sets of tenants, instead of one summary, to tell that.
+The last two changes were not measured on an idle host. The [review](#review) replaced the rule for light tenants.
 
 ## Results
 
@@ -75,3 +74,35 @@ Producers cannot be evicted early without losing deduplication, so their reserve
 
 The refusal travels in the command, so that the request history records it and a delayed attempt cannot succeed later. Each count names the width of its hash interval, and a sum that does not
 cover all hashes is repeated, which makes it safe during a split.
+
+## Review
+
+No idle host was available. The real runs below are single ones on a 32-core host with a load average of 20 to 100, so they show when limits start, and are no comparison of speed.
+They run `teams` with `--topic-prefix t`; the default prefix makes all teams one tenant. A rack is killed halfway, unless the run saturates.
+
+| Finding | Evidence | Change | Outcome |
+|---|---|---|---|
+| A rate under 6 MB/s per loop counted as light, which on a slow broker is everybody | The test that was expected to fail | Leaders report their 16 busiest tenants, and a broker compares the sums (1ca6431a). The last latency decides on congestion, not the highest of a tick. | That test passes. |
+| Limits began at 20 ms and aimed at 7 ms, so a load between them never drained its backlog | Six equal teams, and three skewed ones, at 60,000 records/s: p50 rose from 12 ms to 1.1 to 1.9 s, until the end of the run | The target is at least twice the usual latency (8e3ac178). | The six teams were limited for 5 s and recovered, with a p50 of at most 42 ms per second. Simulated p50 2 s after an overload: 89 ms, now under 32. |
+| A small part of an equal team looks light | Six equal teams at 90,000 records/s were limited again | The busiest tenant must exceed all others together (7fe7db0e). | No limits in any run of 3 or 6 equal teams: cold, warm, saturated or with a kill, at a p50 of up to 1.2 s. |
+| `quota cap` applied `--topics` although `--ranges` was invalid | By hand | One request changes both. | |
+
+A target that grows with the window, so that a doubling is kept if it adds a quarter of throughput, failed: a leader whose first probe was disturbed took a long queue, and the simulated light p99 was 43 and
+52 ms. It is the commit "Try a latency target that grows with the window", and 8e3ac178 removes it.
+
+The usual latency has a cost. A flood that ramps up below 20 ms raises it, and the light p50 beside tiny batches or many connections is now 17 to 43 ms. It was 4 to 8 ms before, on other loads of the host.
+
+| Build, load average | Large: light p50; p99, flood's rate | Tiny | 300 connections |
+|---|---|---|---|
+| No limits, 18 to 49 | 59; 399 ms, 100% | 111; 332 ms, 100% | 557; 1,229 ms, 100% |
+| 8e3ac178, 24 to 27 | 6; 16 ms, 104% | 30; 127 ms, 41% | 17; 77 ms, 96% |
+| With a slower usual latency, 41 to 70 | 7; 19 ms, 44% | 25; 59 ms, 31% | 20; 295 ms, 80% |
+| 7fe7db0e, 68 to 103 | 11; 532 ms, 32% | 23; 113 ms, 47% | 43; 422 ms, 35% |
+
+`bin/check-fairness` now prints the light p99 of each second, and the commits that took over 16 ms. Beside tiny batches and many connections, 49 to 494 commits did, against 3 to 10 without a flood, and nearly
+every second missed the bound. Beside large batches, 1 to 9 did, and the p99 of 532 ms came from three seconds. That points to the commits, but no request was traced.
+
+Still open: three skewed teams at 180,000 records/s on an overloaded host were limited from their first second, had no usual latency, and got 85,000 records/s. That run has no control without limits.
+
+Order was checked by reading: a pause stops the delivery of frames at once, and held entries precede the next frame. Simulated Kafka floods now check their offsets, also through a gateway. Transactions under
+limits, and shares by principal on real brokers, were not run.
