@@ -66,8 +66,8 @@ with 256 MiB. A list of broker ids had no limit either, and was copied into ever
 list means all brokers. `DetailedHealthTest` checks the window; its duration at that size was not measured. A refusal was the alternative, but would end `cluster status` of 0.3 in every large cluster. Omitting the
 counts would report brokers as empty.
 
-Reading found no stale value in the views: each user reads only fields within its view's scope, and broker arrays are keyed by listener and version. Every replica set that needs a step schedules another scan
-within a minute, so a missed trigger delays a repair but does not prevent it. Stop blockers do not depend on the selected brokers, and both decisions that use counts name their broker. A decoded snapshot is
+Reading found no stale value in the views: each user reads only fields within its view's scope, and broker arrays are keyed by listener and version. One trigger of repair was missing: the exclusion of a member's
+earlier data directory notified no listener, so its copies waited for the scan of the next minute. It now counts as a confirmed change. Stop blockers do not depend on the selected brokers, and both decisions that use counts name their broker. A decoded snapshot is
 installed only at its own position, within a Raft request.
 
 Three weaknesses remain, all from reading. Each shard compares its decoded snapshot with the heap budget alone, so simultaneous transfers can exceed it briefly. A replica that stops while it decodes keeps the

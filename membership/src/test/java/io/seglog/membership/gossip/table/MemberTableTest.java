@@ -9,12 +9,14 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.runtime.simulated.Simulator;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -37,6 +39,28 @@ class MemberTableTest {
         .containsExactly(Scope.CONFIRMED_STATUS, Scope.LIVENESS);
     assertThat(listChangedScopes(record.setInfo(record.getInfo().toBuilder().setKafkaPort(1))))
         .containsExactly(Scope.values());
+  }
+
+  @Test
+  void reportsTheExclusionOfAnEarlierDataDirectory() {
+    MemberRecord record = createRecord(1).build();
+    table.putRecord(record);
+    var simulator = new Simulator(1);
+    var changeCount = new AtomicInteger();
+    table
+        .getConfirmedChangeListeners()
+        .addListener(
+            simulator.createEnvironment("listener").eventLoop(),
+            _ -> changeCount.incrementAndGet());
+    long earlierStorageId = record.getIdentity().getStorageId() + 1;
+
+    table.addLostStorage(
+        MemberTable.createLostStorage(
+            record.getIdentity().toBuilder().setStorageId(earlierStorageId).build(),
+            /* removed= */ false));
+    simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(changeCount).hasValue(1);
   }
 
   @Test
