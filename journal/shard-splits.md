@@ -46,6 +46,8 @@ Handing the topics over in memory would save the decoding and half of the time. 
 
 On a host with 60 to 90 runnable threads for 32 cores, the 16 splits of a 100-broker expansion took 170 to 365 ms until the child had a leader, which misses the target. The longest append in those seconds took
 479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. A second run, with a load average of 106, had 187 to 485 ms and a longest append of 436 ms during the splits. Neither has been repeated on an idle machine.
+Manual splits there meet the target on 3 brokers and [miss it on 12](../docs/operating/shard-splits.md#what-clients-see), in three runs each. The runs on 12 were not profiled, and differ in three ways:
+their shards have twice the ranges and five voters, and the children can move.
 
 ## Independent check
 

@@ -433,6 +433,27 @@ class ShardSplitTest {
     assertThat(fixture.listTopics()).hasSameSizeAs(names);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesDiskThatIsLostBeforeThirdVoterHasAppliedSplit(boolean restartsSurvivor) {
+    var fixture =
+        new RecoveryFixture(
+            16, 3, Settings.DEFAULTS.withValue(MembershipSettings.DISK_REPLACEMENT_DELAY, "1s"));
+    List<String> names = createTopics(fixture, 8);
+    List<SimulatedBroker> voters = fixture.listVoters();
+    splitWithout(fixture, voters.getLast());
+
+    voters.getFirst().wipeDisk();
+    if (restartsSurvivor) {
+      voters.get(1).getMachine().cutPower();
+    }
+    voters.forEach(SimulatedBroker::startIfStopped);
+
+    fixture.awaitHealth();
+    assertThat(listShards(fixture)).hasSize(2);
+    assertThat(fixture.listTopics()).hasSameSizeAs(names);
+  }
+
   /** Returns the parent's value after a split that {@code voter} misses, because it has stopped. */
   private static ShardInfo splitWithout(RecoveryFixture fixture, SimulatedBroker voter) {
     Broker leader = fixture.listVoters().getFirst().findInstance().orElseThrow();
