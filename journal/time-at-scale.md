@@ -99,6 +99,21 @@ The initialization waited for the slowest hosts to start their brokers: the medi
 | A client whose broker fell silent tried the next addresses, which were in the same rack, and did not use a connection that was answered after its fallback had changed. | It connects to random brokers, and the first that answers becomes the fallback. `BrokerSelectionTest`: up to 9.2 s before, under 4 s now. |
 | The scenario selected its rack from 512 shards' counts for 3,800 brokers. | It uses the load reports. |
 
+## The return of a data center, on 270 brokers
+
+The same density, with 36 shards, 351,000 ranges and 6,750 records/s, and a third of the clients on the side that was cut off. There was one run of each build, and every record was read again without a violation.
+
+| | a4b73d31 | 3c285430, with [the fixes for the return](failover-timeline.md) |
+|---|---|---|
+| Before the fault: p50; p99 | 27; 143 ms | 36; 262 ms |
+| Longest append: at the cut; at the return | 3.0; 5.9 s | 2.5; 5.9 s |
+| The worst second's p99 after the return | 3.2 s | 2.1 s |
+| Shard reads at the majority side's leaders, in the 10 s after the return | 272,000 | 283,000 |
+| A loop waits for a core in those 10 s | 42% | 44% |
+
+**The fixes show no gain in the longest stall here,** although the simulator showed a factor of 2 to 3. The reads are as many as before, and probably the returned consumers' lookups, which only lost their priority.
+The older build already has three smaller changes that the run at 1,000 brokers lacked, so 5.9 s against 16.9 s may be due to those or to the size.
+
 ## The collapse of the first run
 
 On f1efc536, the first records never finished. Segments opened at 35,000 per second after 4 s, at 5,000 after 9 s, and at 3,000 after a minute, while the hosts stayed 95% busy. After five minutes, 21 shards were
