@@ -27,3 +27,19 @@ A loop now also counts its own pauses. The test is unchanged.
 | With own pauses | 8, 13.0, 19 | 0 |
 
 The cost: after a pause of its own, a follower waits up to twice that pause, and at most 1.5 s, before it recovers a silent leader. That decays by 50 ms per second.
+
+## `LocalityTest` in 0.4
+
+The case with a shared topic on nine brokers failed whenever an unrelated change shifted its trace to a bad one. It had two causes, both in `LabelResolver`, and both in the first seconds of the shared topic.
+
+- One range could relate two teams' writers after three chance repetitions. A second range must now agree.
+- A range that had met 13 to 16 of its 72 writers took the label of one team. That team then looked scattered, its merges unbalanced the brokers, and balancing rolled for 10 s. Such a range now has no label until its writers recur.
+
+| Seeds 1 to 120 | A team keeps three leaders | Rolls continue |
+|---|---|---|
+| Before | 7 | 5 |
+| Only the first change | 2 | 13 |
+| Only the second | 8 | 2 |
+| Both | 0 | 0 |
+
+The wrong guess was that the first change would do; alone, it made the test fail more often. The test of eight seeds now allows no exception.

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 final class LabelResolver {
   static final long NO_LABEL = WriterSummary.NO_WRITER;
   private static final int MAX_WRITER_COUNT = 8192;
-  private static final long WRITER_SIZE_BYTES = 80;
+  private static final long WRITER_SIZE_BYTES = 96;
   private static final int MAX_VOTE_COUNT = 8;
   private static final int MAX_RELATED_WRITER_COUNT = 16;
 
@@ -37,8 +37,21 @@ final class LabelResolver {
     int voteCount;
     boolean settledLabel;
 
+    // The last lesser writer that one range has related to this one, and that range's hash code.
+    long proposedLabel = NO_LABEL;
+    int proposerHash;
+
     Writer(long label) {
       this.label = label;
+    }
+
+    /** One range of a shared topic can relate two writers by chance, so a second must agree. */
+    void proposeLabel(long lesserLabel, int rangeHash) {
+      if (lesserLabel == proposedLabel && rangeHash != proposerHash) {
+        label = lesserLabel;
+      }
+      proposedLabel = lesserLabel;
+      proposerHash = rangeHash;
     }
 
     void addVote(long confirmedLabel) {
@@ -58,7 +71,7 @@ final class LabelResolver {
 
   /** Learns from {@code ranges}, and groups them. Those without a settled label get NO_LABEL. */
   Map<Long, List<RangeLoad>> groupRanges(List<RangeLoad> ranges) {
-    ranges.forEach(range -> addEvidence(range.writers()));
+    ranges.forEach(this::addEvidence);
     Map<Long, List<RangeLoad>> candidates =
         ranges.stream()
             .collect(
@@ -72,7 +85,8 @@ final class LabelResolver {
     return rangesByLabel;
   }
 
-  private void addEvidence(WriterSummary summary) {
+  private void addEvidence(RangeLoad range) {
+    WriterSummary summary = range.writers();
     long confirmed = summary.confirmedMinWriter();
     if (exceedsRelatedWriterLimit(summary)) {
       // The range may be shared by unrelated writers, so it says nothing about their other ranges.
@@ -84,8 +98,8 @@ final class LabelResolver {
       long firstRoot = findRoot(summary.minWriter());
       long secondRoot = findRoot(summary.lastWriter());
       Writer greaterRoot = getWriter(Math.max(firstRoot, secondRoot));
-      if (greaterRoot.voteCount == 0) {
-        greaterRoot.label = Math.min(firstRoot, secondRoot);
+      if (greaterRoot.voteCount == 0 && firstRoot != secondRoot) {
+        greaterRoot.proposeLabel(Math.min(firstRoot, secondRoot), range.rangeId().hashCode());
       }
     }
   }
@@ -107,9 +121,18 @@ final class LabelResolver {
     return summary.writerCount() > MAX_RELATED_WRITER_COUNT;
   }
 
+  /**
+   * A shared range that has not met most of its writers yet would join the group of one of them.
+   * That group would then look scattered, and its merges would unbalance the brokers.
+   */
+  private static boolean mayHaveUnrelatedWriters(WriterSummary summary) {
+    return exceedsRelatedWriterLimit(summary)
+        || (summary.writerCount() > MAX_RELATED_WRITER_COUNT / 2 && !hasRecurringWriters(summary));
+  }
+
   private long resolveLabel(WriterSummary summary) {
     return summary.confirmedMinWriter() != WriterSummary.NO_WRITER
-            || exceedsRelatedWriterLimit(summary)
+            || mayHaveUnrelatedWriters(summary)
         ? summary.confirmedMinWriter()
         : findRoot(summary.minWriter());
   }

@@ -24,7 +24,7 @@ class LocalityTest {
         .isLessThanOrEqualTo(2);
   }
 
-  /** Chance repetitions in the shared topic still relate two teams' writers at 3% of the seeds. */
+  /** Chance repetitions in the shared topic must not relate two teams' writers. */
   @Test
   void keepsEachTeamOnTwoOfNineLeadersBesideSharedTopic() {
     List<Double> leaderCounts =
@@ -33,8 +33,7 @@ class LocalityTest {
             .map(simulation -> measureLeadersPerTeam(simulation, 8, 9))
             .toList();
 
-    assertThat(leaderCounts).allMatch(count -> count < 2.25);
-    assertThat(leaderCounts).filteredOn(count -> count > 2).hasSizeLessThanOrEqualTo(1);
+    assertThat(leaderCounts).allMatch(count -> count <= 2);
   }
 
   /** Also checks the other properties of a settled placement. */
