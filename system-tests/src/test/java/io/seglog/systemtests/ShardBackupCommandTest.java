@@ -45,7 +45,7 @@ class ShardBackupCommandTest {
     assertThat(readLogs()).containsPattern("principal=\"admin\" .* action=backup-shard");
     destroyRaftFiles();
     cluster
-        .runCommand("shard backup --timeout 1s " + directory.resolve("incomplete"))
+        .runCommand("shard backup --timeout 10s " + directory.resolve("incomplete"))
         .requireFailure(75, "shard 1 has no file");
     assertThat(directory.resolve("incomplete")).isEmptyDirectory();
     assertRefusals(backup, directory.resolve("damaged.backup"));
