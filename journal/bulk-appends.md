@@ -36,7 +36,7 @@ On tmpfs the same load reaches 1.69 million records/s, so the CPU is no limit.
 | One broker of a saturated run on the busy host | Its loop ran for 0.17 of the time, and its commits for two thirds. It wrote 1.005 bytes per byte, and recycled 9 of about 19 files. |
 | That run's six brokers | They held 21 GB, and carried 1.0 to 1.3 million records/s for 14 s, and then 0.3 to 0.4 million. |
 
-So the rate follows the share of new blocks. The probable cause of the loss against 0.3 is that bulk files are four times as large, expire later and so cover more blocks. Smaller files were not tried.
+So the rate follows the share of new blocks. A guess for the loss against 0.3 is that bulk files are four times as large, expire later and so cover more blocks. The [review](#review) could not confirm it.
 
 ## Low space
 
@@ -79,3 +79,40 @@ The sender threads were saturated at both rates. 91 to 95% of their samples are 
 sends one batch per partition. Only the hottest partitions fall behind, and larger batches end that.
 
 **A wrong guess:** that leader hints were the cause, as on 0.1. Responses and metadata take under 10% of the samples. A gateway would not help, because the client would scan as many partitions, and send one request per iteration instead of one per broker.
+
+## Review
+
+A second reader checked the write-once path, the asynchronous reads, the balanced topic ids, the follower's prefetch and the small nodes' options. It found no loss and no wrong answer, and two defects:
+
+- If a seccomp filter denied `io_getevents` but not `io_submit`, a read thread repeated the call forever. The call is now probed before each read.
+- A file system that fails the probe for direct I/O, but accepts the flag, got direct reads of buffered writes. It now keeps to the page cache.
+
+| Check | Result |
+|---|---|
+| Three brokers were killed, and restarted with `io_setup`, `io_submit` or `io_getevents` denied | 400 MB were read twice each time, without damage or I/O error. |
+| Verified Kafka load with a cache of 32 MiB: a catch-up read; a killed rack. 18 small nodes with a killed rack | No violation |
+| `StoreModelTest` with bulk files, 500 seeds of crashes, full disks and damage | Passed |
+| The system call numbers, `O_DIRECT` and both structures of aarch64 | They equal the kernel's headers. Nothing ran on that architecture. |
+| Followers that fill up under a continuous load | One burst gets `OUTCOME_UNKNOWN`, and no record that got `DISK_FULL` is stored. `FailingDiskTest` now covers this. |
+
+Not run: signals during a read, an exhausted `fs.aio-max-nr`, ZFS, NFS, and a real power loss.
+
+**The threshold stays at 12 KiB.** It does not cause the loss at saturation, where the batches of one group commit merge, so that a threshold of 32 KiB gives bulk files too.
+Three brokers ran saturated `few-topics` with Kafka's client for 20 s, in rotating order, at a load average of about 60. The rates are too noisy to show a difference of 9%, so the cause of that loss remains unknown.
+
+| Build | Thousand records/s | Bulk files | Peak disk use per appended byte |
+|---|---|---|---|
+| 12 KiB | 438, 476, 446 | 55, 60, 59 | 0.71, 0.59, 0.55 |
+| 32 KiB | 423, 948, 389 | 44, 114, 45 | 0.66, 0.58, 0.61 |
+| 12 KiB, with files that do not grow | 414, 507, 341 | 228, 271, 180 | 0.55, 0.58, 0.57 |
+
+Below saturation it matters. Two topics got 900 MB each at 60 MB/s. One was then read, and the other deleted. Two alternating runs per column:
+
+| Figure | 12 KiB | 32 KiB |
+|---|---|---|
+| Bytes written per value byte, by three brokers | 3.2 | 6.0 to 6.1 |
+| Brokers' CPU in the 25 s after the appends, ns per byte | 1.6 | 7.0 |
+| CPU of the second and third cold read, ns per byte | 2.0 to 2.4 | 1.5 to 1.6 |
+| Time until the deletion had freed about 1.9 of its 2.6 GiB | 24 to 27 s | 6 s |
+
+Sorting thus repays its CPU time only after about eight cold reads. Holes between interleaved batches free space about four times more slowly, at 25 MB/s per broker.
