@@ -127,6 +127,28 @@ In one outage of 10 minutes, the traces have 2.6 s at the cut, 0.66 s from 25 s 
 
 `FailoverCostTest` found one more waste: a segment whose link had been held for 30 s could roll to a pair whose silent member had been held for less, and then rolled again. An overdue link now ends the use of an interrupted pair.
 
+## An independent check
+
+It covered deferrable operations, former routes, notices of moves, the subscription window, paced catch-up and the clock samples. It found no loss, and two faults of former routes:
+
+| Fault | Test |
+|---|---|
+| A deleted range kept its former route. If the shard took over 25 ms, that route answered every append first, so the broker never reported the deletion. | `FormerRouteTest` |
+| While a shard was unavailable, one failed attempt made a Kafka gateway replace its route with an older former route. | `RangeRouterTest` |
+
+| Run | Result |
+|---|---|
+| 1,500 seeds from 3,450,000, and `bin/check-upgrade 0.3`, at `8e3ac178` | No failure |
+| `bin/fault-suite --seed 346`, nine rounds of six fault types, at `c9129b48` | No violation |
+| `bin/audit-promises --seed 345` on six saturated cores, at `c9129b48` | 18.7 million acknowledged records are at their offsets. **`WRITERS_RECOVER` and `FAILURES_ARE_TEMPORARY` failed.** |
+
+- `WRITERS_RECOVER` failed eight times, once before any fault. Over 20 threads waited for a core, and fair shares paused senders. One run with a single fault and without fair shares had no such failure,
+  but the host's load had fallen by then, so the two causes are not separated.
+- One violation of `FAILURES_ARE_TEMPORARY` is the known race of Kafka's KIP-848 consumer. In the other two, the Kafka producer with the long timeout got an unknown outcome
+  directly after an acknowledged record, on the topic with a storage quota and during restarts. Probably a quota's refusal on another range made it renumber a batch whose response was lost, which `EpochGuard`
+  refuses by design and the audit accepts only after a failure on the same range. **That was not confirmed.**
+- Not tested: the pause of leadership transfers, and notices of moves under access rules.
+
 ## Not kept, or not built
 
 - **Pacing urgent recoveries** while CPU time is scarce, 12 every 50 ms. On 0.15 cores per broker, the kept leaders' stall in that burst fell from 151 to 101 ms, and the lost leaders' rose from 883 to 1,067 ms. On real
