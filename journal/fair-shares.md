@@ -106,3 +106,17 @@ Still open: three skewed teams at 180,000 records/s on an overloaded host were l
 
 Order was checked by reading: a pause stops the delivery of frames at once, and held entries precede the next frame. Simulated Kafka floods now check their offsets, also through a gateway. Transactions under
 limits, and shares by principal on real brokers, were not run.
+
+## A dominant team on an idle host
+
+`teams` with `teams.skewed=true` at 180,000 records/s, on six cold brokers of two cores, on 35dcc4f8. The three columns alternated three times, and each had the full rate.
+
+| | With limits | `replication.fair.shares=false` | 0.3 |
+|---|---|---|---|
+| The first 14 s: p50, ms | 778; 770; 12 | 11; 9; 9 | 10; 9; 7 |
+| p99, ms | 2,769; 2,458; 856 | 881; 541; 471 | 561; 475; 358 |
+| The next 10 s: p50, ms | 6.9; 6.1; 6.9 | 7.5; 5.8; 7.1 | 5.4; 6.6; 5.6 |
+| p99, ms | 33; 12; 49 | 49; 11; 48 | 13; 37; 39 |
+| Broker cores | 4.7; 5.0; 4.2 | 4.7; 4.6; 4.2 | 6.1; 5.5; 5.4 |
+
+The limits slowed the cold start in two runs, and had ended before the next phase in all. The default stays on. The CPU cost of at most 3% is within the spread of these runs, so they do not show it.

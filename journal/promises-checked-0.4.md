@@ -43,6 +43,9 @@ and recovered after each of the other 15 faults. The same seed with only those t
 
 Both are near the limit, and the first failure needed no fault, so a lack of CPU time is the likely cause. One pair of runs cannot exclude a small regression.
 
+On c9129b48, seed 345 violated that rule eight times on an overloaded host, where the fair shares were also limiting. On an idle host, the same seed with all faults passed on 2c039482, with 4.2 million acknowledged records. Three shorter seeds
+passed there both with and without fair shares. The overloaded run also had two unknown outcomes of Kafka's producer on the topic with a storage quota, which did not recur and are not explained.
+
 ## Heap under churn
 
 Four brokers with 16 shards. Ten threads each created 60 topics, wrote them, read them through a new native, classic or KIP-848 group, committed, and deleted them. Kills and pauses of 1 to 7 s alternated.
