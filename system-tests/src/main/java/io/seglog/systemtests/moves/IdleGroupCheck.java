@@ -94,7 +94,7 @@ final class IdleGroupCheck {
     resultPrinter.accept(
         "%s: movedCount=%d, disturbedCount=%d, slowestDescriptionMillis=%d"
             .formatted(phase, movedCount, disturbedCount, maxPauseMillis),
-        disturbedCount == 0);
+        movedCount > 0 && disturbedCount == 0);
   }
 
   private List<GroupDescription> describeGroups(List<String> groups) {
