@@ -165,7 +165,7 @@
   </dependencies>
 
   <build>
-    <!-- Without a version, so that the scripts in bin/ can name a module's jar. -->
+    <!-- Without a version, so that the scripts in bin/ and dev/ can name a module's jar. -->
     <finalName>${project.artifactId}</finalName>
     <pluginManagement>
       <plugins>
@@ -222,7 +222,7 @@
             </systemPropertyVariables>
           </configuration>
         </plugin>
-        <!-- Modules with a script in bin/ enable this plugin, which fills target/lib. -->
+        <!-- Modules with a script in bin/ or dev/ enable this plugin, which fills target/lib. -->
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>

@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# Functions shared by the scripts in this directory.
+# Functions shared by the scripts in bin/ and dev/.
 
 SEGLOG_HOME=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd)
 REQUIRED_JAVA_VERSION=25

@@ -6,7 +6,7 @@
 
 ## Options
 
-`bin/bulk-benchmark` with three brokers, 1.5 GB of 1,000-byte values and 12 partitions, on a busy 32-vCPU AMD EPYC host. The figures are of all brokers, per value byte.
+`dev/bulk-benchmark` with three brokers, 1.5 GB of 1,000-byte values and 12 partitions, on a busy 32-vCPU AMD EPYC host. The figures are of all brokers, per value byte.
 
 | Design | Bytes written | CPU of the appends, ns | CPU of a cold read, ns | Read threads' samples |
 |---|---|---|---|---|

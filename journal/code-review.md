@@ -48,11 +48,11 @@ The lease has no wire format, and compaction is refused until every broker is up
 
 ## Structure
 
-An append (`LedRange`, `ActiveSegment`, `ProducerTable`), a recovery (`RecoveryAttempt`) and a lookup (`ShardRouter`, `LookupCoalescer`, `ShardClient`) cross no module boundary in the wrong direction.
+An append (`RangeLeaderStateMachine`, `ActiveSegment`, `ProducerTable`), a recovery (`RecoveryAttempt`) and a lookup (`ShardRouter`, `LookupCoalescer`, `ShardClient`) cross no module boundary in the wrong direction.
 
 | Finding | Change |
 |---|---|
-| `LedRange` also tracked its shard reads, its load and its age limit. | `ShardReadTracker`, `RangeActivity` and `SegmentAgeLimit`. It is still the longest file, but the rest is one state machine. |
+| `RangeLeaderStateMachine` also tracked its shard reads, its load and its age limit. | `ShardReadTracker`, `RangeActivity` and `SegmentAgeLimit`. It is still the longest file, but the rest is one state machine. |
 | `RecoveryAttempt` also made the second copy, and `TopicConfigs` merged lists of entries. | `SecondCopy` and `ConfigEntries` |
 | `io.seglog.runtime` had 28 types with four jobs. | `loop`, `disk`, `network` and `limits`. `Address`, `Environment` and `Host` stay for client programs. |
 | Three places mapped a name hash to a shard id, and two chose between a task and a timer. | `ShardMap.getShardId` and `EventLoop.executeAfter` |

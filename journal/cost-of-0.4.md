@@ -6,7 +6,7 @@ No run had a failed append or a violation. Phases last 8 s, and CPU time include
 ## Three brokers on four cores
 
 `teams` with 3 teams. The launcher gives each broker one core. A cold 6 s at 300,000 records/s is followed by three phases at 60,000, one at 300,000 and one at 60,000. The rows for 60,000 are the third phase.
-The Kafka producers of `bin/producer-benchmark` ran afterwards; the figure is their third round.
+The Kafka producers of `dev/producer-benchmark` ran afterwards; the figure is their third round.
 
 | Figure | 0.3 | `d9ab1ddf`, rounds of up to 8 ms | `0380fe04`, rounds of up to 1.5 ms |
 |---|---|---|---|

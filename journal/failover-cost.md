@@ -138,9 +138,9 @@ It covered deferrable operations, former routes, notices of moves, the subscript
 
 | Run | Result |
 |---|---|
-| 1,500 seeds from 3,450,000, and `bin/check-upgrade 0.3`, at `8e3ac178` | No failure |
+| 1,500 seeds from 3,450,000, and `dev/check-upgrade 0.3`, at `8e3ac178` | No failure |
 | `bin/fault-suite --seed 346`, nine rounds of six fault types, at `c9129b48` | No violation |
-| `bin/audit-promises --seed 345` on six saturated cores, at `c9129b48` | 18.7 million acknowledged records are at their offsets. **`WRITERS_RECOVER` and `FAILURES_ARE_TEMPORARY` failed.** |
+| `dev/audit-promises --seed 345` on six saturated cores, at `c9129b48` | 18.7 million acknowledged records are at their offsets. **`WRITERS_RECOVER` and `FAILURES_ARE_TEMPORARY` failed.** |
 
 - `WRITERS_RECOVER` failed eight times, once before any fault. Over 20 threads waited for a core, and fair shares paused senders. One run with a single fault and without fair shares had no such failure,
   but the host's load had fallen by then, so the two causes are not separated.

@@ -6,7 +6,7 @@ With default settings, a team that saturated the brokers raised another's p50 fr
 
 ## Where a light append waited
 
-`bin/check-fairness` on an idle 32-core host, three brokers of two cores, one run of 8abc30f3. The waits follow from Little's law: the leaders' uncommitted bytes over the committed rate, and
+`dev/check-fairness` on an idle 32-core host, three brokers of two cores, one run of 8abc30f3. The waits follow from Little's law: the leaders' uncommitted bytes over the committed rate, and
 one over a broker's commits per second. The last column is the remainder, not a trace.
 
 | Flood | Light p50; p99 | Committed, MB/s | Uncommitted, MB | In links and logs | Of which one commit interval | In the socket |
@@ -99,7 +99,7 @@ The usual latency has a cost. A flood that ramps up below 20 ms raises it, and t
 | With a slower usual latency, 41 to 70 | 7; 19 ms, 44% | 25; 59 ms, 31% | 20; 295 ms, 80% |
 | 7fe7db0e, 68 to 103 | 11; 532 ms, 32% | 23; 113 ms, 47% | 43; 422 ms, 35% |
 
-`bin/check-fairness` now prints the light p99 of each second, and the commits that took over 16 ms. Beside tiny batches and many connections, 49 to 494 commits did, against 3 to 10 without a flood, and nearly
+`dev/check-fairness` now prints the light p99 of each second, and the commits that took over 16 ms. Beside tiny batches and many connections, 49 to 494 commits did, against 3 to 10 without a flood, and nearly
 every second missed the bound. Beside large batches, 1 to 9 did, and the p99 of 532 ms came from three seconds. That points to the commits, but no request was traced.
 
 Still open: three skewed teams at 180,000 records/s on an overloaded host were limited from their first second, had no usual latency, and got 85,000 records/s. That run has no control without limits.

@@ -3,7 +3,7 @@
 ## Problem
 
 Groups survived planned moves, but librdkafka sometimes repeated a record, sarama paused for 2 to 4.5 s, and all libraries sometimes paused for more
-than the limit of 1 s. `bin/check-group-moves` now also prints the longest append, which tells a stall of the writer from one of a reader.
+than the limit of 1 s. `dev/check-group-moves` now also prints the longest append, which tells a stall of the writer from one of a reader.
 
 ## librdkafka repeated records
 

@@ -30,7 +30,7 @@ A shard recovery removes all entries. If the recovered shard is that of a topic,
 
 ## Measurements
 
-`bin/check-group-moves --idle-groups G --idle-members M`, with three or four brokers and the client on four cores of a 32-core host whose load average was 40 to 100. The versions alternated, and two runs
+`dev/check-group-moves --idle-groups G --idle-members M`, with three or four brokers and the client on four cores of a 32-core host whose load average was 40 to 100. The versions alternated, and two runs
 shared the cores for the first rounds, so only the last column is a clear result. The takeover columns have the slowest description of a group, in seconds.
 
 | Size | Version | All join | One more joins | Added broker | Graceful stop | Return | `kill -9` | Groups that lost members in the kill |
@@ -87,7 +87,7 @@ A wrong guess: a first test of the staggered restart, with nine brokers in rando
 | Simulator: drain and crash with a pattern of 3,000 topics | Same epoch and assignment. With a `metadata.queue.bytes` that holds about 100 operations, the epoch rose in each move. |
 | Simulator: 300 classic members, drain or crash in three phases of a rebalance | All kept their ids. The member whose first join was incomplete joined again. |
 | Simulator: one stored record changed or removed, 200 seeds | No broker halted. In 19, a new member did not get all ranges, which was not traced. Only brokers write records, and Raft checksums them. |
-| `bin/check-group-moves --groups 1`, and the Streams and Connect suites | Passed with the fixes |
+| `dev/check-group-moves --groups 1`, and the Streams and Connect suites | Passed with the fixes |
 | 10,000 groups, one run before the fixes at a load average of 40, and two after them at under 25 | Added broker 1.4, 0.5, 0.4 s; graceful stop 0.5, 0.3, 0.3 s; return 1.8, 1.5, 1.4 s |
 
 The return misses the 1 s. In the simulator, the slowest commit in a move of 600 groups takes 18 ms, so no timeout or backoff is involved. The likely cause is the CPU time of 2,439 loads in a JVM that has just started; it was not profiled.

@@ -72,7 +72,7 @@ A delayed commit must not overwrite a later one, which the coordinator decides b
 The first version answered fetches and heartbeats of a stopping gateway with errors. KafkaJS then moves at once, but by a rebalance, which a graceful restart must not cause. It now closes the fetch connection instead.
 The cost: a KafkaJS member keeps heartbeating to the stopped broker, and reads nothing until that returns. 0.3 did the same with the broker of its join.
 
-`bin/check-group-moves` then showed 5 rebalances of sarama 1.22 in a rolling restart. A former coordinator now forwards its commits, so the member stayed there after its group had moved. That broker held no group,
+`dev/check-group-moves` then showed 5 rebalances of sarama 1.22 in a rolling restart. A former coordinator now forwards its commits, so the member stayed there after its group had moved. That broker held no group,
 and exited at once, without the two commit intervals that sarama needs to move. A forwarded commit now starts the same wait.
 
 A second run shared its four cores with two other clusters, and appends took up to 5.9 s. Seven results were outside their limits, and kafka-python rebalanced in the decommission. I did not establish that cause,

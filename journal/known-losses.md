@@ -112,5 +112,5 @@ On 382eb3d6, the 15 scripts of the later finds passed on real processes. On 2d9e
 
 | Script | Why | Replacement |
 |---|---|---|
-| `operator-upgrade-blocks-voter-replacement` | It runs two releases in one cluster. | The last phase of `bin/check-upgrade 0.1` |
+| `operator-upgrade-blocks-voter-replacement` | It runs two releases in one cluster. | The last phase of `dev/check-upgrade 0.1` |
 | `topic-reused-id-reads-deleted-records` | Its hand-written native client answers no `PING`, so each of its creates waits 2 s and is refused. | The same script passes with two more lines that answer. `TopicIdChoiceTest` is unchanged. |

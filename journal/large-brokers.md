@@ -7,7 +7,7 @@ No broker with several loops had been saturated before, so the two planned desig
 
 ## Method
 
-`bin/saturation-benchmark` runs three brokers on an idle 32-vCPU AMD EPYC machine, with `teams` for 3 teams, a warm-up of 12 s and 5 s of saturation. Each broker stores every record.
+`dev/saturation-benchmark` runs three brokers on an idle 32-vCPU AMD EPYC machine, with `teams` for 3 teams, a warm-up of 12 s and 5 s of saturation. Each broker stores every record.
 The data is on tmpfs, because the one disk takes at most 2.3 GB/s, or 640,000 records/s that are written six times. Three brokers of 16 cores do not fit that machine, so they are
 only sized for 16 and share it with the generator.
 

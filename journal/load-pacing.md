@@ -45,7 +45,7 @@ Only almost equal parts count, so that a stray range beside a run's two leaders 
 
 ### Closed loops
 
-`bin/producer-benchmark`, with three brokers on 4 cores. Each cell is records/s; p50 in ms.
+`dev/producer-benchmark`, with three brokers on 4 cores. Each cell is records/s; p50 in ms.
 
 | Load | Idle AMD host, 0.3 | New | Busy Intel host, 0.3 | New |
 |---|---|---|---|---|

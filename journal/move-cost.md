@@ -101,7 +101,7 @@ Not built: forwarding batches to the new leader, which must keep their order acr
 
 ### The first range of a new broker
 
-`bin/check-group-moves` has six ranges, so a new broker rarely gets one. In five runs, the longest append was 25 to 51 ms without such a move, and 400 ms with it. With 24 ranges every run moved some. One timeline after the handover: 40 ms until the
+`dev/check-group-moves` has six ranges, so a new broker rarely gets one. In five runs, the longest append was 25 to 51 ms without such a move, and 400 ms with it. With 24 ranges every run moved some. One timeline after the handover: 40 ms until the
 range is loaded, 150 ms for the first shard read, 65 ms to open the segment, and 85 ms for the first commit. The broker loads 200 classes meanwhile, 75 of them lambdas. It had neither the warm-up, which is off with one core or with security,
 nor the class cache, which the launcher creates from 8 brokers on.
 

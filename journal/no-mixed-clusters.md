@@ -53,7 +53,7 @@ With 100 unseen state changes it reproduces, and also without any pause, by a pa
 
 ## Measurements
 
-`bin/check-upgrade`: three brokers and four clients on four cores of a busy host, 1,200 records/s, one run a row. No send failed, and no record was lost or stored twice.
+`dev/check-upgrade`: three brokers and four clients on four cores of a busy host, 1,200 records/s, one run a row. No send failed, and no record was lost or stored twice.
 
 | From | Stop | Start | Longest pause of appends, by client | Of reads | Records read again, by group |
 |---|---|---|---|---|---|
@@ -75,7 +75,7 @@ With 1.2 GB per broker of 0.3, killed, the start took 6.2 s, and a broker's proc
 
 | Test | Now |
 |---|---|
-| The reproduction `operator-upgrade-blocks-voter-replacement`, the only one with two releases | `bin/check-upgrade 0.1` adds two brokers after the upgrade, and declares two others lost in turn while every record is checked. |
+| The reproduction `operator-upgrade-blocks-voter-replacement`, the only one with two releases | `dev/check-upgrade 0.1` adds two brokers after the upgrade, and declares two others lost in turn while every record is checked. |
 | `ReleaseAdmissionTest`, `FirstReleaseExclusionTest`, `EarlierReleaseStatusTest` | `EarlierReleaseTest`, `DisseminationTest.ignoresExclusionInDatagramOfEarlierRelease` |
 | `SecondInitializationTest.admitsNewBrokerWhileClusterHasNoId` | `admitsNewBrokerOnceClusterHasId` |
 | `ChangedAddressTest.auditsPausedBrokerThatResumesAfterItsCopyHasRun` | `auditsAbsentBrokerThatResumesAfterItsCopyHasRun`: three cases, and 15 s instead of 30 s |
@@ -113,7 +113,7 @@ The producer began during the outage, with 10 records/s per range. The table has
 | Check | Result |
 |---|---|
 | 160,425 batches that the state tests and three simulator tests of 0.3 applied, with versions 1 to 4, replayed by 0.4 | The same outcome for each command. Equal states at all 65,808 comparisons, also when restored from the previous snapshot of 0.3. The random test's changes outside of commands were disabled. |
-| `bin/check-upgrade` with `0.3 --kill`, `0.2 --kill` and `0.1` | Passed |
+| `dev/check-upgrade` with `0.3 --kill`, `0.2 --kill` and `0.1` | Passed |
 | Five brokers of 0.2, two of them upgraded to 0.3 | No record of an idempotent librdkafka producer lost or duplicated, here and in the next two rows |
 | Five brokers of 0.1 or 0.3, of which one never starts again | Appends wait, the status names the broker, and `declare-lost` ends the wait. |
 | Five brokers of 0.1 or 0.3, one disk wiped during the stop | It healed without an operator, after a start of 78 or 71 s. |

@@ -59,7 +59,7 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen: while a broker that was wrongly returned to 0.2 runs, restarted brokers of 0.3 can stay unready for over 30 s.
 - Read: one principal's small Produce requests can fill `request.memory.bytes`, and delay the larger requests of other principals.
 - Seen: status does not report the refusals for a quota whose usage is unknown.
-- Seen on a busy host: `bin/check-group-moves` skipped no record, but had three results outside its limits. A native group lost its members when brokers were added, sarama paused for 1,011 ms, and kafka-python repeated two records.
+- Seen on a busy host: `dev/check-group-moves` skipped no record, but had three results outside its limits. A native group lost its members when brokers were added, sarama paused for 1,011 ms, and kafka-python repeated two records.
 - Seen: just after a recreation, OffsetFetch returns no offset for a few seconds. No record was skipped.
 - Read: an fsync that waits for space blocks the worker that may also run the deletions.
 - Seen in the simulator: a broker that has marked a member as dead keeps that verdict while their direct link is cut.
@@ -92,7 +92,7 @@ upgrade from 0.2, and `scale-restart-strands-ranges` with default settings. The 
 
 ## From the model-run checks of 3755c5ad and its fixes
 
-- `bin/audit-promises --seed 770109 --rate 5000` violated `WRITERS_RECOVER` four times on an overloaded host, for Kafka writers with timeouts of 1 and 3 s. No other rule was violated.
+- `dev/audit-promises --seed 770109 --rate 5000` violated `WRITERS_RECOVER` four times on an overloaded host, for Kafka writers with timeouts of 1 and 3 s. No other rule was violated.
 - `cluster start` restarted two decommissioned brokers, which then exited.
 - A cooperative Java leader with 40 s per poll completed no rebalance in 170 s, probably because the client takes one protocol step per poll. Cooperative Java groups repeated some records.
 - With `auto.offset.reset=none`, a quick recreation can throw `LogTruncationException`.

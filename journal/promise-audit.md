@@ -1,7 +1,7 @@
 # The promise audit
 
 The simulator and the fault suite share one checker, which was written together with the product. A misreading of a promise would be in
-all three. `bin/audit-promises` is a second recorder and checker, written from G1 to G6, the README and `docs/` without reading the
+all three. `dev/audit-promises` is a second recorder and checker, written from G1 to G6, the README and `docs/` without reading the
 first. `docs/promise-audit.md` lists the promises and the rules that check them.
 
 ## Method
@@ -164,7 +164,7 @@ The promises were listed again from G1 to G6, the README and `docs/`. Those that
 | Promise | Before | Now |
 |---|---|---|
 | Followers serve only committed records | Readers name a data center, and `inbound_partition` leaves uncommitted batches | The same |
-| Groups survive a handover or a coordinator's crash | The four group rules under `stop`, `replacement` and `kill` | The same. `bin/check-group-moves` measures the pauses. |
+| Groups survive a handover or a coordinator's crash | The four group rules under `stop`, `replacement` and `kill` | The same. `dev/check-group-moves` measures the pauses. |
 | Compaction keeps each key's latest value, and tombstones for a scan | Not checked | Two rules, over a log that is assembled from all acknowledgements and reads |
 | A trim removes only earlier records, also if the seal deletes the segment | Not checked | Both libraries trim to their readers' position, while segments roll every second |
 | A record refused at a storage quota is not stored | Not checked | The quota is set and removed every 4 s. Kafka's `POLICY_VIOLATION` counts as a definite refusal. |
@@ -220,4 +220,4 @@ stated. "Forced" means relays and two data loops. Four further runs were stopped
 | 8401 | `9253d175`, the final code | All 17, quiet host | 1,794,261 checks | | | | No violation |
 
 No run lost, duplicated, reordered or altered a record. Seed 8306 also checked 4,245,801 records and 67,245 tombstones that scans skipped, 21,247 refusals at the
-quota, 794 trims, 23,459 latest offsets, 24,122 topic operations and 84,114 range commits. A full run is `bin/audit-promises --rate 10000 --seed N`.
+quota, 794 trims, 23,459 latest offsets, 24,122 topic operations and 84,114 range commits. A full run is `dev/audit-promises --rate 10000 --seed N`.

@@ -9,7 +9,7 @@ the simulator and other work, at a host load of 50 to 70 on 32 cores. No run had
 |---|---|---|
 | `bin/simulate --first-seed 940001 --seeds 1000` | A | No seed failed. |
 | `bin/fault-suite`, seeds 411 and 412, 17 rounds each | A, B | No violation |
-| `bin/audit-promises --seed 421 --rate 8000` | A | **`WRITERS_RECOVER` failed** (below). The other rules held for 2.5 million acknowledged records. |
+| `dev/audit-promises --seed 421 --rate 8000` | A | **`WRITERS_RECOVER` failed** (below). The other rules held for 2.5 million acknowledged records. |
 | Two histories of native, Java and librdkafka clients under overlapping process, network, disk and membership faults, with a checker outside this repository | A, B | No violation. Appends waited up to 66 and 37 s, both from a kill of all brokers; further faults followed the first. |
 | One such history with only planned changes | B | No violation |
 | Topic churn with kills and pauses, twice | A | No violation and no exit |

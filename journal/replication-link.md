@@ -92,7 +92,7 @@ It covered the link and the [recovery of lost leaders](failover-cost.md), on a h
 | The CPU limit together with large values | Seeds 1,050 and 1,230 missed latency limits. The CPU model charges each byte like metadata, so the seeds did not combine the two for a while. They do again: 220 such seeds pass, and the two failures could not be replayed, because later commits shifted their random streams. |
 | `FlappingLinkTest`, 600 seeds of each case | No range blocked. A first version blocked 15 of 3,000 runs; they passed once the test did what gossip and the shard do for a segment that no follower has opened. |
 | `bin/fault-suite` | No violation |
-| `bin/audit-promises --rate 10000` | Every safety rule held. `WRITERS_RECOVER` failed twice for Kafka producers with timeouts of 1 and 3 s, while simulations shared the six cores. Without them, the same two faults recovered in 10 and 12 s. |
+| `dev/audit-promises --rate 10000` | Every safety rule held. `WRITERS_RECOVER` failed twice for Kafka producers with timeouts of 1 and 3 s, while simulations shared the six cores. Without them, the same two faults recovered in 10 and 12 s. |
 | `datacenter-and-broker-loss:20s`, one run each | No range waited for the return. The longest stall was 1.6 s with 12 brokers. With 21 it was 5.0 s at the cut, and 2.0 s at the second failure. |
 | A simulated leader of 1,500 quiet ranges, with 0.1 cores per broker | Offset queries and Kafka fetches took at most 0.6 s during the 9 s of recoveries. Its repair took 40 s, and its decommission 34 s. |
 

@@ -96,4 +96,4 @@ On e10a3559, with store format 3, six brokers on separate hosts lost power in 17
 The last two are 9412325 (a broker is not ready) and 9413110 (a range takes no append). They and two failures on 202985d3 were [fixed later](unknown-directories.md). In 9311685, a broker was wiped repeatedly while partitioned, so no peer learned one of its storage ids, and a
 segment stays at two copies. In 9315045, `declare-lost` was refused while both other volumes were unmounted, and a temporary directory then stays listed as a dead broker.
 
-`bin/audit-promises --rate 10000` passed with all faults on 581b2ec0, with seeds 510 and 511, on a virtual machine's disk: 3.1 million acknowledged records, and no violation.
+`dev/audit-promises --rate 10000` passed with all faults on 581b2ec0, with seeds 510 and 511, on a virtual machine's disk: 3.1 million acknowledged records, and no violation.

@@ -90,7 +90,7 @@ build (about 05cf6c0) stalled for the whole 20 s fault with one shard, and for 3
 ### Cost per broker by cluster size
 
 `bin/scenario steady`, with 3,900 active replicas and 20 records/s per broker, once per size, on builds from b5365da to 7ac87d5.
-Process figures come from `bin/footprint DIRECTORY` on every host.
+Process figures come from `dev/footprint DIRECTORY` on every host.
 
 | Brokers | 10 | 100 | 300 | 1,000 |
 |---|---|---|---|---|

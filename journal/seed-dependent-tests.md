@@ -5,7 +5,7 @@ Simulated brokers still do not start the probe, because the last three failures 
 
 | Test | Cause | Change |
 |---|---|---|
-| `CutLinkRepairTest.repairsLastCopyIfDestinationCannotReachIt` | A broker used no detour to a shard leader that only its own table had dead. | Fixed in `LeaderDetour`. The failing trace passes with only that fix. |
+| `CutLinkRepairTest.repairsLastCopyIfDestinationCannotReachIt` | A broker used no detour to a shard leader that only its own table had dead. | Fixed in `ForwardedLeaderRoute`. The failing trace passes with only that fix. |
 | `QuotaOutageTest`, both cases with a restart | The chosen shard had two dead voters and a restarted one, which cannot rejoin without a quorum. | The choice counts the restarted voter. |
 | `ResponseMemoryTest.buildsOneMetadataResponsePerTask` | The 70 MB were one iteration of the test clients' loop, with 148 network events. | It also samples after each decoded response. |
 | `DamagedActiveSegmentTest` | `damageRecord` searched a Raft journal in which the power loss had left an unreadable block. | It skips such blocks. |

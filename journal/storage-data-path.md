@@ -30,7 +30,7 @@ A wrong guess: that the cache misses of sorting would overlap once the addresses
 A third of a fetch's CPU time was `Unsafe.setMemory`. Netty's pool frees a chunk of 4 MiB as soon as it is empty, so nearly every large buffer was new, zeroed memory.
 The rest was two to four copies, and two to four `open` calls per read, each of which also checks that the data directory was not replaced.
 
-`bin/bulk-benchmark` with three brokers on the idle host, three alternating runs. The figure is the CPU time of all brokers per byte, in ns, as the median and range of 6 to 9 reads.
+`dev/bulk-benchmark` with three brokers on the idle host, three alternating runs. The figure is the CPU time of all brokers per byte, in ns, as the median and range of 6 to 9 reads.
 
 | Kafka fetch | Release 0.3 | By reference | Target |
 |---|---|---|---|
@@ -119,7 +119,7 @@ A review replayed both on later code without the send limit, and both passed. Se
 | A restore of one broker's live `cp -a`; 48 overwritten positions in bulk files, and one broker's deleted indexes; `read_committed` with a third of the transactions aborted | The same, and no aborted record was visible |
 | A full ext4 disk with batches of 34 KB; deletion of 1 of 10 topics, and then of 3 more | 108% and 92% of the deleted bytes were free after 10 s. The first deletion copied nearly all live data. |
 | `seglog cluster start` after SIGKILL with an active file of 488 MiB, two alternating runs | 5.1 and 4.5 s, against 4.7 and 4.4 s for release 0.3 |
-| `bin/check-upgrade --kill` from 0.1, 0.2 and 0.3 | Passed |
+| `dev/check-upgrade --kill` from 0.1, 0.2 and 0.3 | Passed |
 
 Not checked: cold read rates, and power loss outside the simulator. The checks of faults and of the full disk ran before the fixes.
 A prepared next log file can be a recycled one of the size of a pack file, and stays allocated while space is low.

@@ -30,7 +30,7 @@ These alternatives were rejected by reasoning or by a model of the protocol, and
   That leaves one pending transaction per busy producer, and saves one Raft command per transaction.
 - **A range can give a fenced version 1 producer the right error.** Its marker has the batches' epoch, so the range only sees a batch without a transaction. Clients treat
   `INVALID_TXN_STATE` differently from a fence, so the adapter reads the register after that refusal.
-- **`add.partitions.to.txn.retry.backoff.ms=1` is all the tuning that Kafka needs.** With it, `bin/transaction-benchmark` gave Kafka 17 to 18 transactions a second with one producer and 537 to 611
+- **`add.partitions.to.txn.retry.backoff.ms=1` is all the tuning that Kafka needs.** With it, `dev/transaction-benchmark` gave Kafka 17 to 18 transactions a second with one producer and 537 to 611
   with 32, against 131 and 1,628 in an earlier measurement with another program. The client made no retry, and its Produce requests took 30 to 40 ms. Default socket buffers and
   `replica.fetch.wait.max.ms=5` did not help, in single runs on a busy host. The cause is [below](#independent-check), and the ratios of 17 and 7 are not a result. Against the earlier figures, they are 2.4 and 2.5.
 

@@ -27,7 +27,7 @@ keeps was no substitute: it is smoothed over 1.5 s, restarts when a range moves,
 
 ### Runs
 
-`bin/check-usage`: 6 one-core brokers and the generator on one 8-vCPU host, every topic written, Zipf 1.0 at 5,000 records/s of 2,000 bytes, segments of
+`dev/check-usage`: 6 one-core brokers and the generator on one 8-vCPU host, every topic written, Zipf 1.0 at 5,000 records/s of 2,000 bytes, segments of
 1 MiB. Times are those of five whole `seglog usage` commands, of which the JVM's start takes about a second. Batch headers explain 3% of each size error.
 
 | Build | Topics | Time | Worst size error | Overshoot at 20 MB/s |

@@ -6,7 +6,7 @@
 
 **Symptom:** A range took no appends and served no reads for as long as one link was cut, although its leader could reach a voter. Status was healthy.
 
-**Cause:** The range's leader had once marked the shard's leader as dead, and only a direct ping asks a member to refute that. `LeaderDetour` required a live leader.
+**Cause:** The range's leader had once marked the shard's leader as dead, and only a direct ping asks a member to refute that. `ForwardedLeaderRoute` required a live leader.
 
 **Fix:** After 5 s in one liveness, only the voter's answer decides on the detour.
 

@@ -12,7 +12,7 @@ The only remedy was a trim, as in `DoubleLossScenario`, which also deletes all e
 
 **Fix:** Status names the range and the command, and blocks the stop of each readable replica of a segment that has no complete copy.
 After the active segment, `seal-unclean` sends `SALVAGE_SEALED_SEGMENT` to a survivor of each segment whose complete replicas are all lost.
-That broker checks the condition with the shard again, and needs an answer from every replica that is not lost. It builds a replacement with `Salvage`,
+That broker checks the condition with the shard again, and needs an answer from every replica that is not lost. It builds a replacement with `UncleanRebuild`,
 covers the lost offsets with empty batches, and reports it as complete. No stored format or shard command changes.
 
 **Cost and limits:** The surviving batches are copied once. The survivor must run release 0.3. This fix [ignored unlisted copies](store-salvage-ignores-unlisted-copy.md).

@@ -11,7 +11,7 @@ exited with 0.
 range.
 
 **Fix:** After a failed call to a shard leader that gossip has alive, the broker sends its requests through a voter that names that leader
-(`LeaderDetour`). The voter forwards them in one hop. A ping of the leader ends the detour. A voter of 0.2 treats the request as an ordinary relay
+(`ForwardedLeaderRoute`). The voter forwards them in one hop. A ping of the leader ends the detour. A voter of 0.2 treats the request as an ordinary relay
 request.
 
 **Failed attempts:** Moving the range was rejected on paper: the lookups and commits that the cut broker serves would still fail.

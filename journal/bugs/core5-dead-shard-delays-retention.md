@@ -7,7 +7,7 @@
 **Symptom:** While a shard with 3,000 active segments had no quorum, a healthy shard's topic with `retention.ms=5000` kept its records for 109 s. The bound is 12 s.
 Blocked recoveries had the same effect (86 s).
 
-**Cause:** `RangeSweeper` has one queue and one window for all shards. Each roll of the unavailable shard held the window until its timeout, and a blocked recovery or a
+**Cause:** `RollScheduler` has one queue and one window for all shards. Each roll of the unavailable shard held the window until its timeout, and a blocked recovery or a
 failing seal held it permanently. `SealWindow` and the request limit of `ReplicaReconciler` had the same mistake.
 
 **Fix:** `ShardAvailability` marks a shard that answers nothing for the whole timeout of an operation. The sweeper skips its rolls, probes it once per second and sweeps when it answers.

@@ -14,4 +14,4 @@
 
 **Cost:** A source before release 0.3 is probed one offset at a time.
 
-**Test:** `SalvageBetweenDamageTest` fails without the fix. There was no earlier reproduction.
+**Test:** `RebuildBetweenDamageTest` fails without the fix. There was no earlier reproduction.

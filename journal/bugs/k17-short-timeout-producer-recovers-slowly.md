@@ -19,5 +19,5 @@ Each attempt also delayed the connection's other responses by 100 ms.
 
 **Test:** `KafkaRenumberingTest.answersLaterEpochsFromSlowComparisonOfExpiredBatch` failed without the fix. In two restarts of the real brokers with it, failures ended within 2 and 6 s of the first acknowledgement.
 
-With the fix, `bin/audit-promises --seed 770109 --rate 5000 --faults kill_all,datacenter_loss` on four cores violated only `WRITERS_RECOVER`: once in one run, and six times in another.
+With the fix, `dev/audit-promises --seed 770109 --rate 5000 --faults kill_all,datacenter_loss` on four cores violated only `WRITERS_RECOVER`: once in one run, and six times in another.
 In the latter, the cores were mostly 0 to 1% idle, the native producer failed too, and two violations preceded the first fault. Most Kafka retries after the faults were request timeouts.

@@ -2,7 +2,7 @@
 
 **Status:** partly fixed. A group keeps its members if a broker is slow during its move, but not if that broker is declared dead. The other symptoms are open.
 
-**Found by:** the project's own journal and test runs, and again by `bin/check-group-moves` on a busy host.
+**Found by:** the project's own journal and test runs, and again by `dev/check-group-moves` on a busy host.
 
 **Symptom:** Goodput fell from 129,000 to 5,000 records/s with 355 recoveries. Groups were lost in moves to a broker that had just started (GRP-4). A search by time
 timed out after a power loss. In one fill, 1,858 appends failed.

@@ -9,7 +9,7 @@
 **Cause:** It commits with OffsetCommit version 1 unless `Consumer.Offsets.Retention` is set, and Kafka's message classes begin at version 2. It refreshes its
 coordinator only after a commit's response, so no response of another broker can change its cache. See [group-handover.md](../group-handover.md).
 
-**Fix:** `LegacyOffsetCommit` decodes version 1, and the request is then handled as version 2. The sarama member of `bin/check-group-moves` no longer sets a
+**Fix:** `LegacyOffsetCommit` decodes version 1, and the request is then handled as version 2. The sarama member of `dev/check-group-moves` no longer sets a
 retention.
 
 **Failed attempts:** None.

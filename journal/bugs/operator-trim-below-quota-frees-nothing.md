@@ -9,7 +9,7 @@
 
 **Cause:** Only sealed segments are deleted, and `SegmentAgeLimit` sealed a wholly trimmed active segment only while the topic was refused.
 
-**Fix:** `LedRange.raiseStartOffset` rolls a wholly trimmed active segment, with or without a quota. A trim is acknowledged after that call, so later appends
+**Fix:** `RangeLeaderStateMachine.raiseStartOffset` rolls a wholly trimmed active segment, with or without a quota. A trim is acknowledged after that call, so later appends
 go to the successor. If an append overtakes the trim, the offset is no longer the end, and the segment stays until a later trim or retention.
 
 **Failed attempts:** Removing the quota condition from `SegmentAgeLimit` was rejected on paper. It is evaluated up to a second later, so an append right after

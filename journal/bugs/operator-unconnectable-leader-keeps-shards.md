@@ -8,10 +8,10 @@
 With all TCP packets of its port dropped, or the certificate replaced in time, no lookup failed.
 
 **Cause:** By reading: Raft and gossip continue on open connections and UDP, so no election starts. `RpcNode` closes a pooled channel after 30 s without a call, and cannot open it again.
-`LeaderDetour` needs the same kind of channel on the voter. `BrokerCertificates` checks validity only when it loads the files.
+`ForwardedLeaderRoute` needs the same kind of channel on the voter. `BrokerCertificates` checks validity only when it loads the files.
 
 **Fix:** A leader has an open Raft connection from a majority of its voters. While a voter's pooled channel cannot connect, its calls use that connection (`FallbackChannel`), and other brokers reach the leader
-through `LeaderDetour`. A transfer of leadership was rejected, because it cannot help if all certificates expire together. Status opens a new connection to each live broker, names those that fail, and then calls no other broker safe to stop (`ConnectionCheck`).
+through `ForwardedLeaderRoute`. A transfer of leadership was rejected, because it cannot help if all certificates expire together. Status opens a new connection to each live broker, names those that fail, and then calls no other broker safe to stop (`ConnectionCheck`).
 
 **Cost:** Until a new connection succeeds, requests can delay Raft's heartbeats. Each status request opens up to 64 connections, so a larger cluster needs several requests for all brokers.
 

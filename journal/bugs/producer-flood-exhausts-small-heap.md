@@ -20,7 +20,7 @@ With eight such topics at a time, two of three did within 20 s, also after the f
 | The store's checkpoint copies every changed replica three times. | 8 MB for 23,000 replicas |
 
 **Fix:** Tables report each change to a `ProducerUsage`, on leaders and followers, which also reserves their encoded copies. `AtomicFile` streams its payload.
-`StateMemory` counts the logs, one snapshot and the store's next checkpoint, and takes no segments once the persistent state exceeds `state.bytes` by a reserve. Many new replicas force a checkpoint. `RangeSweeper` drops obsolete rolls. No format changes.
+`StateMemory` counts the logs, one snapshot and the store's next checkpoint, and takes no segments once the persistent state exceeds `state.bytes` by a reserve. Many new replicas force a checkpoint. `RollScheduler` drops obsolete rolls. No format changes.
 
 **Failed attempts:** Without the followers' producer checkpoints, brokers still exited. With exact tables and logs alone, they exited after 20 s; with streamed checkpoints too, one
 did after 90 s. With one shard, one exited until the snapshot was reserved, and with 150 topics created beforehand, until the store's checkpoint was. Idle ranges were suspected of keeping their producer snapshots, but do not.

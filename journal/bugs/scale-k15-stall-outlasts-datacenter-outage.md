@@ -7,7 +7,7 @@
 **Symptom:** With 91,000 active segments on 12 brokers that share two CPUs, appends waited for 28 to 48 s after a pause of 15 s had ended. At 1,000 brokers,
 they stalled for 120 s, 20 failed, and 21 shards were still unavailable 70 s after the return. That run had no final check of the records.
 
-**Cause:** A resumed leader sealed all its segments at once (`LedRange.onReplicaLoss`), without the window and the priority for waiting appends that
+**Cause:** A resumed leader sealed all its segments at once (`RangeLeaderStateMachine.onReplicaLoss`), without the window and the priority for waiting appends that
 recoveries have. The commands timed out in the shards' queues and were retried, which saturated the CPUs.
 
 **Fix:** `SealWindow` limits the concurrent seals of quiet ranges. The seal of a range that was just written, or for which a client waits, is sent at once.

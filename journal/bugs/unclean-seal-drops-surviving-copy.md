@@ -8,7 +8,7 @@ Two leads, both reproduced in the simulator by a model-run check.
 
 **Cause:** The seal of an active segment took the new directory's empty answer for the member's. After 30 s it already refused. The seal of a sealed segment compared the storage ids.
 
-**Fix:** Both use `Salvage.createSource`. Test: `InterruptedRecoveryTest.waitsForUnmountedVolumeThatHoldsUnlistedCopy`.
+**Fix:** Both use `UncleanRebuild.createSource`. Test: `InterruptedRecoveryTest.waitsForUnmountedVolumeThatHoldsUnlistedCopy`.
 
 **Limit:** After 400 s on the empty mount point, the seal succeeded. That is beyond `disk.replacement.delay`, after which the new directory may replace the old one.
 

@@ -7,14 +7,14 @@ import org.jspecify.annotations.Nullable;
  * How a range's leader treats one batch. An instance may serve any number of appends.
  *
  * @param writerKey identifies the writer to placement, equally for all ranges and brokers
- * @param isClientNearby whether the client is known to be in this broker's data center
+ * @param isClientInLocalDatacenter whether the client is known to be in this broker's data center
  * @param awaitsSegment whether the append waits, or fails, if its range has no writable segment
  * @param verdict the conclusion from an earlier {@link AppendListener#onComparisonRequired}
  * @param sender the connection whose share the batch counts toward, if a client has sent it
  */
 public record AppendOptions(
     long writerKey,
-    boolean isClientNearby,
+    boolean isClientInLocalDatacenter,
     boolean awaitsSegment,
     BatchOrder order,
     GapPolicy gapPolicy,
@@ -51,16 +51,16 @@ public record AppendOptions(
   public record Verdict(long newestOffset, boolean isNewBatch) {}
 
   /** Returns the options for batches that count toward no share. */
-  public static AppendOptions ofWriter(long writerKey, boolean isClientNearby) {
-    return ofWriter(writerKey, isClientNearby, /* sender= */ null);
+  public static AppendOptions ofWriter(long writerKey, boolean isClientInLocalDatacenter) {
+    return ofWriter(writerKey, isClientInLocalDatacenter, /* sender= */ null);
   }
 
   /** Returns the options for a producer whose sequences identify its batches. */
   public static AppendOptions ofWriter(
-      long writerKey, boolean isClientNearby, @Nullable AppendSender sender) {
+      long writerKey, boolean isClientInLocalDatacenter, @Nullable AppendSender sender) {
     return new AppendOptions(
         writerKey,
-        isClientNearby,
+        isClientInLocalDatacenter,
         /* awaitsSegment= */ true,
         BatchOrder.UNCHECKED,
         GapPolicy.REFUSE,
@@ -73,7 +73,7 @@ public record AppendOptions(
   public AppendOptions withSegmentWait(boolean awaits) {
     return new AppendOptions(
         writerKey,
-        isClientNearby,
+        isClientInLocalDatacenter,
         awaits,
         order,
         gapPolicy,
@@ -86,7 +86,7 @@ public record AppendOptions(
   public AppendOptions withOrder(BatchOrder newOrder, GapPolicy newGapPolicy) {
     return new AppendOptions(
         writerKey,
-        isClientNearby,
+        isClientInLocalDatacenter,
         awaitsSegment,
         newOrder,
         newGapPolicy,
@@ -99,7 +99,7 @@ public record AppendOptions(
   public AppendOptions withRecordCheck(RecordCheck check) {
     return new AppendOptions(
         writerKey,
-        isClientNearby,
+        isClientInLocalDatacenter,
         awaitsSegment,
         order,
         gapPolicy,
@@ -114,7 +114,7 @@ public record AppendOptions(
         ? this
         : new AppendOptions(
             writerKey,
-            isClientNearby,
+            isClientInLocalDatacenter,
             awaitsSegment,
             order,
             gapPolicy,
@@ -128,7 +128,7 @@ public record AppendOptions(
   public AppendOptions withVerdict(long newestOffset, boolean isNewBatch) {
     return new AppendOptions(
         writerKey,
-        isClientNearby,
+        isClientInLocalDatacenter,
         awaitsSegment,
         order,
         gapPolicy,

@@ -24,8 +24,8 @@ import io.seglog.replication.peer.PeerRequests;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.recovery.ProducerCheckpoints;
 import io.seglog.replication.recovery.Recoveries;
-import io.seglog.replication.recovery.SealedSegmentSalvager;
 import io.seglog.replication.recovery.ShardInventoryService;
+import io.seglog.replication.recovery.UncleanSegmentRebuilder;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.rpc.RpcCall;
@@ -47,7 +47,7 @@ public final class Replication {
   private final FollowerReplicas followers;
   private final Recoveries recoveries;
   private final LeaderTable leaders;
-  private final SealedSegmentSalvager salvager;
+  private final UncleanSegmentRebuilder uncleanRebuilder;
   private final LocalReplicas localReplicas = new LocalReplicas();
 
   public Replication(DataLoopContext loop, Host host, Disk disk, BrokerTenants brokerTenants) {
@@ -57,7 +57,8 @@ public final class Replication {
         new Recoveries(
             context, followers, new ProducerCheckpoints(context, host, disk), this::fenceSegment);
     leaders = new LeaderTable(context, followers, recoveries);
-    salvager = new SealedSegmentSalvager(recoveries, new ReplicaChecker(loop, localReplicas));
+    uncleanRebuilder =
+        new UncleanSegmentRebuilder(recoveries, new ReplicaChecker(loop, localReplicas));
     loop.rpc().registerNotice(ReplicaMethods.RECOVER, this::handleRecoverRequest);
     loop.rpc().registerMethod(PeerRequests.COMPARE_SEGMENTS, this::handleComparison);
     loop.rpc().registerNotice(ReplicaMethods.RANGE_CHANGE, this::handleRangeChange);
@@ -194,8 +195,8 @@ public final class Replication {
    * Completes a sealed segment whose replicas are all lost or incomplete with empty batches. Only
    * an operator may ask for it. Call it on a surviving replica's broker, if there is one.
    */
-  public void salvageSealedSegment(SegmentId segmentId, Consumer<Result<Empty>> callback) {
-    salvager.salvageSegment(segmentId, callback);
+  public void rebuildSegmentUncleanly(SegmentId segmentId, Consumer<Result<Empty>> callback) {
+    uncleanRebuilder.rebuildSegment(segmentId, callback);
   }
 
   private void fenceSegment(SegmentId segmentId) {

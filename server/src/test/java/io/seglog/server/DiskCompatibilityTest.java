@@ -47,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Starts brokers on the data directories of each storage format. A fixture holds three brokers that
  * were stopped without a handover, with sealed segments and an active one. Never rewrite a fixture;
- * add one with {@code bin/write-fixture VERSION}.
+ * add one with {@code dev/write-fixture VERSION}.
  */
 @Timeout(120)
 class DiskCompatibilityTest {

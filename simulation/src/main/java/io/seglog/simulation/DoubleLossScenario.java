@@ -132,7 +132,7 @@ final class DoubleLossScenario implements Scenario {
                   .filter(replica -> !lostIds.contains(replica.getBrokerId()))
                   .toList();
           if (segment.getReplicasCount() - survivors.size() == lostIds.size()) {
-            // The salvage also reads the copies that the shard does not list.
+            // The rebuild also reads the copies that the shard does not list.
             long storedEndOffset =
                 cluster.getBrokers().stream()
                     .map(SimulatedBroker::getId)

@@ -41,7 +41,7 @@ public final class ClosedLoopBenchmark {
     if (arguments.length < 3
         || !arguments[1].matches("(sync|shared|bulk):[1-9]\\d*(,(sync|shared|bulk):[1-9]\\d*)*")) {
       System.err.println(
-          "usage: bin/producer-benchmark HOST:PORT[,...] sync|shared|bulk:SENDER_COUNT[,...]"
+          "usage: dev/producer-benchmark HOST:PORT[,...] sync|shared|bulk:SENDER_COUNT[,...]"
               + " ROUND_COUNT [KEY=VALUE]...");
       System.exit(2);
     }

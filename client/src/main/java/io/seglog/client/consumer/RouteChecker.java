@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
- * Looks up quiet topics. A leader that is cut off from its cluster, but not from this client,
+ * Looks up inactive topics. A leader that is cut off from its cluster, but not from this client,
  * answers pings and pushes nothing, exactly like the leader of an idle range. Only the shard can
  * tell the two apart. One topic per leader is enough to notice that, so the others are looked up
  * rarely until a lookup finds that their leader has been replaced. A leader that has just committed
@@ -81,7 +81,7 @@ final class RouteChecker {
   }
 
   private boolean lookUpIfNeeded(Check check) {
-    Set<Integer> leaderIds = check.topic().findQuietLeaders();
+    Set<Integer> leaderIds = check.topic().findInactiveLeaders();
     boolean hasTurn =
         Math.floorMod(check.sequence(), Math.ceilDiv(checks.size(), ROTATING_LOOKUP_COUNT)) == 0;
     if (leaderIds.isEmpty() || (!hasTurn && leaderIds.stream().allMatch(this::isTrusted))) {

@@ -24,7 +24,7 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   /** A consumer with at most this many links pings each after the shortest silence. */
   private static final int MAX_FAST_PING_LINK_COUNT = 4;
 
-  private static final int MAX_QUIET_DELAY_TICKS = 50;
+  private static final int MAX_INACTIVE_DELAY_TICKS = 50;
 
   private final FlowControl flowControl;
   private final Map<Integer, Assignment> assignmentsById = new HashMap<>();
@@ -117,17 +117,18 @@ final class SubscriptionLink extends BrokerLink implements SubscriptionFrames.Pu
   }
 
   /**
-   * Pings on quiet links would otherwise grow with the product of consumers and brokers. A link is
-   * pinged about as often as it carries records, so a busy one still fails after a short silence.
+   * Pings on inactive links would otherwise grow with the product of consumers and brokers. A link
+   * is pinged about as often as it carries records, so a busy one still fails after a short
+   * silence.
    */
   @Override
   protected int getExtraPingDelayTicks() {
     int linkCount = flowControl.getConnectedLinkCount();
-    long quietNanos = Math.max(meanPushIntervalNanos, clock.getNanoTime() - lastPushNanos);
-    int maxQuietTicks =
-        Math.clamp(2L * (linkCount - MAX_FAST_PING_LINK_COUNT), 0, MAX_QUIET_DELAY_TICKS);
+    long inactiveNanos = Math.max(meanPushIntervalNanos, clock.getNanoTime() - lastPushNanos);
+    int maxInactiveTicks =
+        Math.clamp(2L * (linkCount - MAX_FAST_PING_LINK_COUNT), 0, MAX_INACTIVE_DELAY_TICKS);
     return linkCount / MAX_PINGS_PER_TICK
-        + (int) Math.min(2 * quietNanos / TICK_NANOS, maxQuietTicks);
+        + (int) Math.min(2 * inactiveNanos / TICK_NANOS, maxInactiveTicks);
   }
 
   @Override

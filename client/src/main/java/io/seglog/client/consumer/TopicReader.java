@@ -74,7 +74,7 @@ final class TopicReader {
    * none during a check. A replaced leader commits nothing, so a range that advances needs no
    * lookup.
    */
-  Set<Integer> findQuietLeaders() {
+  Set<Integer> findInactiveLeaders() {
     var leaderIds = new HashSet<Integer>();
     for (Assignment assignment : assignmentsByIndex.values()) {
       if (!assignment.checkProgress() && assignment.isSubscribed() && !checkRunning) {

@@ -23,24 +23,24 @@ import java.util.concurrent.TimeUnit;
 public final class ProducerCore implements AutoCloseable {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** Each sweep visits the next topics in turn, and a visited topic that is in use is looked up. */
-  private static final int MIN_SWEEPS_PER_VISIT = 60;
+  /** Each sweep checks the next topics in turn, and a checked topic that is in use is looked up. */
+  private static final int MIN_SWEEPS_PER_CHECK = 60;
 
-  private static final int MAX_SWEEPS_PER_VISIT = 300;
-  private static final int MAX_VISITS_PER_SWEEP = 3;
+  private static final int MAX_SWEEPS_PER_CHECK = 300;
+  private static final int MAX_CHECKS_PER_SWEEP = 3;
 
-  /** An unused topic is forgotten after this many visits, long after its last attempt has ended. */
-  private static final int MAX_IDLE_VISIT_COUNT = 10;
+  /** An unused topic is forgotten after this many checks, long after its last attempt has ended. */
+  private static final int MAX_IDLE_CHECK_COUNT = 10;
 
   private static final Failure CLOSED_FAILURE =
       Failures.create(ErrorCode.INVALID_REQUEST, "the producer is closed");
 
-  private record Visit(TopicWriter topic, long previousSweepCount) {}
+  private record ScheduledCheck(TopicWriter topic, long previousSweepCount) {}
 
   private final ProducerContext context;
   private final BufferBudget budget;
   private final Map<String, TopicWriter> topicsByName = new HashMap<>();
-  private final Queue<Visit> visits = new ArrayDeque<>();
+  private final Queue<ScheduledCheck> checks = new ArrayDeque<>();
   private final Cancellable sweepTimer;
   private long sweepCount;
   private boolean closed;
@@ -100,7 +100,7 @@ public final class ProducerCore implements AutoCloseable {
     sweepTimer.cancel();
     topicsByName.values().forEach(topic -> topic.failAllRecords(CLOSED_FAILURE));
     topicsByName.clear();
-    visits.clear();
+    checks.clear();
     context.unavailableShards().removeAllShards();
     context.links().getLinks().forEach(AppendLink::disconnect);
   }
@@ -117,7 +117,7 @@ public final class ProducerCore implements AutoCloseable {
       }
       topic = new TopicWriter(context, record.topic);
       topicsByName.put(record.topic, topic);
-      visits.add(new Visit(topic, sweepCount));
+      checks.add(new ScheduledCheck(topic, sweepCount));
     }
     topic.addRecord(record);
   }
@@ -135,17 +135,17 @@ public final class ProducerCore implements AutoCloseable {
   private void sweepTopics() {
     sweepCount++;
     for (int count =
-            Math.max(MAX_VISITS_PER_SWEEP, Math.ceilDiv(visits.size(), MAX_SWEEPS_PER_VISIT));
+            Math.max(MAX_CHECKS_PER_SWEEP, Math.ceilDiv(checks.size(), MAX_SWEEPS_PER_CHECK));
         count > 0
-            && !visits.isEmpty()
-            && sweepCount - visits.element().previousSweepCount() >= MIN_SWEEPS_PER_VISIT;
+            && !checks.isEmpty()
+            && sweepCount - checks.element().previousSweepCount() >= MIN_SWEEPS_PER_CHECK;
         count--) {
-      TopicWriter topic = visits.remove().topic();
-      if (topic.countIdleSweeps() >= MAX_IDLE_VISIT_COUNT) {
+      TopicWriter topic = checks.remove().topic();
+      if (topic.countIdleSweeps() >= MAX_IDLE_CHECK_COUNT) {
         topicsByName.remove(topic.topicName);
         topic.unregisterRoutes();
       } else {
-        visits.add(new Visit(topic, sweepCount));
+        checks.add(new ScheduledCheck(topic, sweepCount));
       }
     }
   }

@@ -233,7 +233,7 @@ final class GroupMembers {
     if (member.assignmentHistory == null) {
       previousTopics.stream()
           .filter(name -> !subscription.topics().contains(name))
-          .forEach(group.getTopics()::recordDeparture);
+          .forEach(group.getTopics()::recordUnsubscribe);
     }
     member.memory.setSizeBytes(subscription.sizeBytes());
     subscription.topics().forEach(group.getTopics()::trackTopic);
@@ -294,7 +294,7 @@ final class GroupMembers {
         MemberState member = requireNonNull(membersById.remove(memberId));
         accessedIds.add(memberId);
         member.memory.close();
-        member.getKafkaTopics().forEach(group.getTopics()::recordDeparture);
+        member.getKafkaTopics().forEach(group.getTopics()::recordUnsubscribe);
       }
     }
   }

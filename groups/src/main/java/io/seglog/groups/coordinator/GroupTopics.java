@@ -143,7 +143,7 @@ final class GroupTopics {
   }
 
   /** Call this after a Kafka member has stopped reading the topic {@code name}. */
-  void recordDeparture(String name) {
+  void recordUnsubscribe(String name) {
     findTopic(name).ifPresent(TrackedTopic::updateReaders);
   }
 

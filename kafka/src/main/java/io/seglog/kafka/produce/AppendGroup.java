@@ -101,7 +101,7 @@ final class AppendGroup implements KafkaAppendListener {
         profile.failsOnSequenceError() ? GapPolicy.ALLOW_AFTER_UNCLEAN_SEAL : GapPolicy.REFUSE;
     return AppendOptions.ofWriter(
             sequence == null ? clientKey : sequence.producerId(),
-            /* isClientNearby= */ false,
+            /* isClientInLocalDatacenter= */ false,
             sender)
         .withTransactionMode(append.getTransactionMode())
         .withOrder(append.getOrder(), gapPolicy)

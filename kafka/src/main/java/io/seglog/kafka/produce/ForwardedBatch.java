@@ -110,7 +110,8 @@ final class ForwardedBatch implements KafkaAppendListener {
     appender.appendBatch(
         rangeId,
         batch,
-        AppendOptions.ofWriter(request.getWriterKey(), /* isClientNearby= */ false, sender)
+        AppendOptions.ofWriter(
+                request.getWriterKey(), /* isClientInLocalDatacenter= */ false, sender)
             .withTransactionMode(TransactionMode.valueOf(request.getTransactionMode().name()))
             .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW)
             .withSegmentWait(!request.getSkipsSegmentWait()),

@@ -51,7 +51,7 @@ final class LeaderLocator {
   private final ProbeLimiter probeLimiter;
   private final Runnable leaderListener;
   private final LongAdder probeCount;
-  private final LeaderDetour detour;
+  private final ForwardedLeaderRoute forwardedRoute;
   private ShardInfo shard;
   private int leaderId = NO_LEADER;
   private long leaderTerm = -1;
@@ -70,7 +70,7 @@ final class LeaderLocator {
     this.rpc = rpc;
     this.membership = membership;
     this.shard = shard;
-    detour = new LeaderDetour(rpc, membership);
+    forwardedRoute = new ForwardedLeaderRoute(rpc, membership);
     this.leaderListener = leaderListener;
     nextVoterIndex = rpc.getEnvironment().random().nextInt(1 << 16);
     probeCount =
@@ -125,14 +125,15 @@ final class LeaderLocator {
           probeEarly();
           callback.accept(result);
         };
-    if (!detour.tryCall(targetId, createRequest(operations), REQUEST_TIMEOUT_NANOS, handler)) {
+    if (!forwardedRoute.tryCall(
+        targetId, createRequest(operations), REQUEST_TIMEOUT_NANOS, handler)) {
       callBroker(
           targetId,
           operations,
           REQUEST_TIMEOUT_NANOS,
           response -> {
             if (response.isFailure()) {
-              detour.recordDirectFailure(targetId);
+              forwardedRoute.recordDirectFailure(targetId);
             }
             handler.accept(response);
           });
@@ -180,7 +181,7 @@ final class LeaderLocator {
           response -> {
             probeLimiter.endProbe(voterId);
             if (response.isSuccess() && response.getValue().hasLeaderId()) {
-              detour.recordFollower(voterId, response.getValue().getLeaderId());
+              forwardedRoute.recordFollower(voterId, response.getValue().getLeaderId());
             }
             considerResponse(response, !hasLeader());
             if (response.isFailure()) {

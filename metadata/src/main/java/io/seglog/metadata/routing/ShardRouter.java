@@ -119,7 +119,7 @@ public final class ShardRouter implements MetadataService {
   private void relayRequest(RpcCall<ShardRequest, ShardResponse> call) {
     ShardRequest request = call.getRequest();
     if (request.hasForwardToId()) {
-      LeaderDetour.forwardRequest(rpc, membership, call);
+      ForwardedLeaderRoute.forwardRequest(rpc, membership, call);
       return;
     }
     ShardInfo shard = shardMap.findShard(request.getShardId());

@@ -35,7 +35,7 @@ final class RangeCommands {
   private static final int TRIMMED_SEAL_COMMAND_VERSION = 3;
 
   /** The first command version with {@code UpdateReplica.salvaged}. */
-  private static final int SALVAGE_COMMAND_VERSION = 4;
+  private static final int UNCLEAN_REBUILD_COMMAND_VERSION = 4;
 
   private RangeCommands() {}
 
@@ -163,10 +163,10 @@ final class RangeCommands {
     if (chain != null && segment != null) {
       List<Long> lostStorageIds = update.getSalvaged().getLostStorageIdsList();
       if (update.hasSalvaged()
-          && context.version() >= SALVAGE_COMMAND_VERSION
+          && context.version() >= UNCLEAN_REBUILD_COMMAND_VERSION
           && ReplicaSet.fromSegment(segment)
               .hasLostAllCopies(replica -> lostStorageIds.contains(replica.getStorageId()))) {
-        chain.markSalvaged(key.getEpoch(), update.getSalvaged().getSizeBytes());
+        chain.markRebuiltUncleanly(key.getEpoch(), update.getSalvaged().getSizeBytes());
         context.reportRangeExpiry(topic, key.getRange().getIndex());
       }
       ReplicaSet replicaSet = ReplicaSet.fromSegment(segment).applyUpdate(update);

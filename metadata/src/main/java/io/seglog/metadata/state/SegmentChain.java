@@ -174,10 +174,10 @@ final class SegmentChain {
   }
 
   /** Marks the segment with {@code epoch}, which must exist, as unclean, and changes its size. */
-  void markSalvaged(int epoch, long salvagedBytes) {
+  void markRebuiltUncleanly(int epoch, long rebuiltBytes) {
     int index = findIndexByEpoch(epoch);
-    sizeBytes += salvagedBytes - getSizeBytes(index);
-    setWord(index, SIZE_BYTES, salvagedBytes);
+    sizeBytes += rebuiltBytes - getSizeBytes(index);
+    setWord(index, SIZE_BYTES, rebuiltBytes);
     setWord(index, FLAGS_AND_REPLICAS, getWord(index, FLAGS_AND_REPLICAS) | UNCLEAN_FLAG);
   }
 

@@ -140,11 +140,11 @@ public final class FollowerReplicas {
   }
 
   /** Returns whether the local replica has had no write, and no waiting client, for a long time. */
-  public boolean isQuiet(SegmentId segmentId, long quietTicks) {
+  public boolean isInactive(SegmentId segmentId, long inactiveTicks) {
     FollowerReplica replica = findReplica(segmentId);
     return replica != null
         && !replica.urgent
-        && context.ticker().getTick() - replica.lastWriteTick > quietTicks;
+        && context.ticker().getTick() - replica.lastWriteTick > inactiveTicks;
   }
 
   /** Returns, once, the other follower's reply to the fence of the whole link. */

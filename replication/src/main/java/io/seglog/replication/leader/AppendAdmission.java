@@ -101,7 +101,7 @@ final class AppendAdmission {
 
   /** Returns why a batch that is not a retry must be refused, or null. */
   @Nullable Failure checkBatch(
-      LedRange range,
+      RangeLeaderStateMachine range,
       BatchView batch,
       boolean addsProducer,
       ProducerTable producers,
@@ -183,7 +183,7 @@ final class AppendAdmission {
    * recovers most segments at once, and each successor keeps its range loaded and adds three stored
    * replicas.
    */
-  boolean hasSpareMemory(int rangeCount) {
+  boolean isBelowMemoryThreshold(int rangeCount) {
     return rangeCount <= maxRangeCount / SPARE_MEMORY_DIVISOR && !membership.isMemoryExhausted();
   }
 

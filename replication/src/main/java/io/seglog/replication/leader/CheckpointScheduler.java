@@ -48,7 +48,7 @@ final class CheckpointScheduler {
     nextCommittedBytes = minIntervalBytes;
   }
 
-  void onTick(Collection<LedRange> ranges) {
+  void onTick(Collection<RangeLeaderStateMachine> ranges) {
     if (context.getTick() % Ticker.TICKS_PER_SECOND != Ticker.TICKS_PER_SECOND / 2) {
       return;
     }
@@ -73,12 +73,12 @@ final class CheckpointScheduler {
     }
   }
 
-  private boolean isIdleTimeDue(Collection<LedRange> ranges) {
+  private boolean isIdleTimeDue(Collection<RangeLeaderStateMachine> ranges) {
     return context.getSeconds() % IDLE_TIME_INTERVAL_SECONDS == 0
         && context.getSeconds() >= nextIdleTimeSeconds
         && (isFollowingNearLimit()
             || ranges.stream()
-                .map(LedRange::getSegment)
+                .map(RangeLeaderStateMachine::getSegment)
                 .anyMatch(segment ->
                     segment != null
                         && segment.getStored().getSizeBytes() > 0
@@ -92,7 +92,7 @@ final class CheckpointScheduler {
         && context.admission().isNearProducerLimit(counts.getSum(), counts.getMax());
   }
 
-  private int captureRange(LedRange range, List<ProducerCheckpoint> captured) {
+  private int captureRange(RangeLeaderStateMachine range, List<ProducerCheckpoint> captured) {
     ActiveSegment segment = range.getSegment();
     if (segment == null || segment.getStored().getSizeBytes() == 0) {
       return 1;

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The commits that one follower has not been told about. They leave with the link's next frame, and
- * get a frame of their own only if the link is quiet.
+ * get a frame of their own only if the link is inactive.
  */
 final class CommitNotices {
   /** A notice waits for between one and two of these intervals. */

@@ -33,7 +33,7 @@ final class DecommissionPace {
 
   private record Schedule(double startSeconds, int durationSeconds) {}
 
-  private record StartedRoll(LedRange range, long startTick) {}
+  private record StartedRoll(RangeLeaderStateMachine range, long startTick) {}
 
   private final Map<Integer, Schedule> schedulesByBrokerId = new HashMap<>();
   private final List<StartedRoll> startedRolls = new ArrayList<>();
@@ -66,7 +66,7 @@ final class DecommissionPace {
             progressSeconds - schedule.startSeconds() <= schedule.durationSeconds() + 1);
   }
 
-  void recordRollStart(LedRange range, long tick) {
+  void recordRollStart(RangeLeaderStateMachine range, long tick) {
     if (!schedulesByBrokerId.isEmpty()) {
       startedRolls.add(new StartedRoll(range, tick));
     }
@@ -78,8 +78,9 @@ final class DecommissionPace {
       startedRolls.clear();
       return;
     }
-    startedRolls.removeIf(
-        roll -> roll.range().getPhase() == LedRange.Phase.ENDED || !roll.range().isInTransition());
+    startedRolls.removeIf(roll ->
+        roll.range().getPhase() == RangeLeaderStateMachine.Phase.ENDED
+            || !roll.range().isInTransition());
     slow |=
         pipeline.getRecentLatencyNanos() >= MAX_APPEND_LATENCY_NANOS
             || (!startedRolls.isEmpty()

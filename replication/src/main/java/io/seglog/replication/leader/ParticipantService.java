@@ -49,7 +49,7 @@ public final class ParticipantService {
   private static final int MAX_LISTED_COUNT = 20_000;
 
   private static final AppendOptions BEGIN_OPTIONS =
-      AppendOptions.ofWriter(/* writerKey= */ 0, /* isClientNearby= */ false)
+      AppendOptions.ofWriter(/* writerKey= */ 0, /* isClientInLocalDatacenter= */ false)
           .withTransactionMode(TransactionMode.VERSION_1);
 
   private final LeaderContext context;
@@ -117,7 +117,7 @@ public final class ParticipantService {
 
   private void applyOutcomes(ApplyOutcomesRequest request) {
     for (ParticipantOutcome outcome : request.getOutcomesList()) {
-      LedRange range =
+      RangeLeaderStateMachine range =
           context.table().findRange(RangeId.fromKey(outcome.getParticipant().getRange()));
       RangeParticipant participant = range == null ? null : range.getParticipant();
       if (participant != null) {
@@ -164,12 +164,12 @@ public final class ParticipantService {
             rangeId,
             Result.forwardFailure(
                 call::sendResult,
-                loaded -> listRangeProducers((LedRange) loaded, call::sendResult)));
+                loaded -> listRangeProducers((RangeLeaderStateMachine) loaded, call::sendResult)));
   }
 
   /** Only the shard has the producer state of a range without an active segment. */
   private void listRangeProducers(
-      LedRange range, Consumer<Result<ListProducersResponse>> callback) {
+      RangeLeaderStateMachine range, Consumer<Result<ListProducersResponse>> callback) {
     ActiveSegment segment = range.getSegment();
     if (segment != null) {
       callback.accept(describeProducers(range, segment.getProducers()));
@@ -182,7 +182,8 @@ public final class ParticipantService {
     }
   }
 
-  private Result<ListProducersResponse> describeProducers(LedRange range, ProducerTable producers) {
+  private Result<ListProducersResponse> describeProducers(
+      RangeLeaderStateMachine range, ProducerTable producers) {
     return createListing(
         ProducerListings.listProducers(producers, context.getSeconds()).stream()
             .map(producer -> addRange(producer, range)));
@@ -201,7 +202,8 @@ public final class ParticipantService {
                             participant.getRange()))));
   }
 
-  private static RangeProducer addRange(RangeProducer.Builder producer, LedRange range) {
+  private static RangeProducer addRange(
+      RangeProducer.Builder producer, RangeLeaderStateMachine range) {
     return producer.setRange(range.getRangeId().toKey()).setTopicName(range.getTopicName()).build();
   }
 

@@ -18,10 +18,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first phase of a {@link LedRange}. It reads the range from its shard and, if the active
- * segment has no live writer, runs recovery attempts until one finds an end or the segment is
- * sealed elsewhere. Unless the failure of the leader is confirmed, an attempt starts with a read,
- * so that no working segment is fenced while its shard is down.
+ * The first phase of a {@link RangeLeaderStateMachine}. It reads the range from its shard and, if
+ * the active segment has no live writer, runs recovery attempts until one finds an end or the
+ * segment is sealed elsewhere. Unless the failure of the leader is confirmed, an attempt starts
+ * with a read, so that no working segment is fenced while its shard is down.
  */
 final class RangeAcquisition {
   private static final int NO_EPOCH = -1;
@@ -30,7 +30,7 @@ final class RangeAcquisition {
   private static final long FORMER_ROUTE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
   private final LeaderContext context;
-  private final LedRange range;
+  private final RangeLeaderStateMachine range;
   private final RangeId rangeId;
   private int recoveryEpoch = NO_EPOCH;
   private int uncleanEpoch = NO_EPOCH;
@@ -42,7 +42,7 @@ final class RangeAcquisition {
   private ShardCalls.@Nullable Call read;
   private @Nullable Cancellable retryTimer;
 
-  RangeAcquisition(LeaderContext context, LedRange range, RangeId rangeId) {
+  RangeAcquisition(LeaderContext context, RangeLeaderStateMachine range, RangeId rangeId) {
     this.context = context;
     this.range = range;
     this.rangeId = rangeId;

@@ -38,7 +38,7 @@ final class RangeActivity extends WriterSketch {
   }
 
   void recordWriter(AppendOptions options) {
-    addBatch(options.writerKey(), options.isClientNearby());
+    addBatch(options.writerKey(), options.isClientInLocalDatacenter());
   }
 
   void recordCommit(int sizeBytes) {
@@ -57,7 +57,7 @@ final class RangeActivity extends WriterSketch {
     recentBytesPerSecond =
         (recentBytesPerSecond * RangeLoad.SMOOTHING_NANOS + (float) newBytes * 1e9f)
             / (float) (RangeLoad.SMOOTHING_NANOS + elapsedNanos);
-    // A sample of a quiet range replaces one for each of its seconds.
+    // A sample of an inactive range replaces one for each of its seconds.
     float slowDecay = (float) StrictMath.pow(SLOW_DECAY, (double) elapsedNanos / 1e9);
     float decay = newBytes > 0 && idleNanos == 0 ? FAST_DECAY : slowDecay;
     recentBytes = decay * recentBytes + (float) newBytes;

@@ -16,15 +16,16 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Visits each loaded range when it has work: every second while it is written, and otherwise
- * rarely. A visit samples the write rate, plans an age roll, expires producers, and refreshes or
- * unloads the range. Visits are spread over the ticks, so that many ranges cause no pause.
+ * Runs the task of each loaded range when it has work: every second while it is written, and
+ * otherwise rarely. A run samples the write rate, plans an age roll, expires producers, and
+ * refreshes or unloads the range. Runs are spread over the ticks, so that many ranges cause no
+ * pause.
  */
 final class RangeMaintainer {
-  private static final int QUIET_VISIT_SECONDS = 15;
-  private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final int INACTIVE_INTERVAL_SECONDS = 15;
+  private static final long INACTIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final int MAX_VISITS_PER_TICK = 8192;
+  private static final int MAX_TASKS_PER_TICK = 8192;
   private static final int UNLOAD_SECONDS = 30;
   private static final int EXPIRY_INTERVAL_SECONDS = 10;
 
@@ -39,10 +40,10 @@ final class RangeMaintainer {
   private static final int SILENT_REFRESH_SECONDS = 2;
 
   /** The part of a range's state that only this class uses. */
-  static final class Visit {
-    private final LedRange range;
-    private ScheduledVisit scheduled = new ScheduledVisit();
-    private boolean quiet;
+  static final class MaintenanceTask {
+    private final RangeLeaderStateMachine range;
+    private ScheduledTask scheduled = new ScheduledTask();
+    private boolean inactive;
     private int nextExpirySeconds;
     private int refreshDueSeconds = -1;
 
@@ -54,24 +55,24 @@ final class RangeMaintainer {
 
     private boolean polling;
 
-    Visit(LedRange range) {
+    MaintenanceTask(RangeLeaderStateMachine range) {
       this.range = range;
     }
 
-    boolean isQuiet() {
-      return quiet;
+    boolean isInactive() {
+      return inactive;
     }
   }
 
-  /** A queue entry. An obsolete one has no visit, so that it retains no unloaded range. */
-  private static final class ScheduledVisit {
-    @Nullable Visit visit;
+  /** A queue entry. An obsolete one has no task, so that it retains no unloaded range. */
+  private static final class ScheduledTask {
+    @Nullable MaintenanceTask task;
   }
 
   private final LeaderContext context;
-  private final RangeSweeper sweeper;
+  private final RollScheduler rollScheduler;
 
-  private final NavigableMap<Long, Deque<ScheduledVisit>> visitsByTick = new TreeMap<>();
+  private final NavigableMap<Long, Deque<ScheduledTask>> tasksByTick = new TreeMap<>();
 
   private long twoCopyBytes;
   private boolean areAllPeersSilent;
@@ -81,9 +82,9 @@ final class RangeMaintainer {
 
   private int reclaimPeriodEndSeconds;
 
-  RangeMaintainer(LeaderContext context, RangeSweeper sweeper) {
+  RangeMaintainer(LeaderContext context, RollScheduler rollScheduler) {
     this.context = context;
-    this.sweeper = sweeper;
+    this.rollScheduler = rollScheduler;
     context
         .getLoop()
         .environment()
@@ -94,77 +95,80 @@ final class RangeMaintainer {
             this::getTwoCopyBytes);
   }
 
-  /** Returns the bytes of active segments that had no third replica at their last visit. */
+  /** Returns the bytes of active segments that had no third replica at their last task. */
   long getTwoCopyBytes() {
     return twoCopyBytes;
   }
 
-  /** Visits a range within a second, after its load, a write or a change of its state. */
-  void requestVisit(Visit visit) {
-    visit.quiet = false;
-    scheduleVisit(visit, Ticker.TICKS_PER_SECOND);
+  /** Runs {@code task} within a second, after its load, a write or a change of its state. */
+  void scheduleMaintenance(MaintenanceTask task) {
+    task.inactive = false;
+    scheduleTask(task, Ticker.TICKS_PER_SECOND);
   }
 
   /**
    * Reads a change that the shard has announced. The shard does not repeat a notice that it
-   * delivered, so a failed read is retried within a second, and then at every visit.
+   * delivered, so a failed read is retried within a second, and then at every task.
    */
-  void readChange(Visit visit) {
-    visit.range.refreshState(result -> {
+  void readChange(MaintenanceTask task) {
+    task.range.refreshState(result -> {
       if (result.isFailure()) {
-        visit.refreshDueSeconds = context.getSeconds();
-        if (!visit.changeUnread) {
-          visit.range.requestVisitIfQuiet();
+        task.refreshDueSeconds = context.getSeconds();
+        if (!task.changeUnread) {
+          task.range.scheduleMaintenanceIfInactive();
         }
       }
-      visit.changeUnread = result.isFailure();
+      task.changeUnread = result.isFailure();
     });
   }
 
-  void removeRange(Visit visit, boolean wasLast) {
-    setTwoCopyBytes(visit, 0);
-    visit.scheduled.visit = null;
-    visit.quiet = false;
+  void removeRange(MaintenanceTask task, boolean wasLast) {
+    setTwoCopyBytes(task, 0);
+    task.scheduled.task = null;
+    task.inactive = false;
     if (wasLast) {
-      visitsByTick.clear();
+      tasksByTick.clear();
     }
   }
 
-  void onTick(Collection<LedRange> loadedRanges) {
+  void onTick(Collection<RangeLeaderStateMachine> loadedRanges) {
     long borrowedCount =
         context.admission().updateRangeReserve(context.table().countAdmittedRanges());
     reclaimCount = Math.min(reclaimCount, borrowedCount);
     if (borrowedCount > 0 && context.getSeconds() >= reclaimPeriodEndSeconds) {
-      reclaimPeriodEndSeconds = context.getSeconds() + QUIET_VISIT_SECONDS;
+      reclaimPeriodEndSeconds = context.getSeconds() + INACTIVE_INTERVAL_SECONDS;
       reclaimCount = borrowedCount;
     }
     boolean wereAllPeersSilent = areAllPeersSilent;
     areAllPeersSilent = context.getLoop().membership().areAllPeersSilent();
     if (areAllPeersSilent && !wereAllPeersSilent) {
-      loadedRanges.stream().filter(this::mustPollShard).forEach(LedRange::requestVisitIfQuiet);
+      loadedRanges.stream()
+          .filter(this::mustPollShard)
+          .forEach(RangeLeaderStateMachine::scheduleMaintenanceIfInactive);
     }
     for (int count = 0;
-        count < MAX_VISITS_PER_TICK
-            && !visitsByTick.isEmpty()
-            && visitsByTick.firstKey() <= context.getTick();
+        count < MAX_TASKS_PER_TICK
+            && !tasksByTick.isEmpty()
+            && tasksByTick.firstKey() <= context.getTick();
         count++) {
-      Map.Entry<Long, Deque<ScheduledVisit>> due = visitsByTick.firstEntry();
-      Visit visit = due.getValue().remove().visit;
+      Map.Entry<Long, Deque<ScheduledTask>> due = tasksByTick.firstEntry();
+      MaintenanceTask task = due.getValue().remove().task;
       if (due.getValue().isEmpty()) {
-        visitsByTick.pollFirstEntry();
+        tasksByTick.pollFirstEntry();
       }
-      if (visit != null) {
-        visitRange(visit);
+      if (task != null) {
+        runTask(task);
       }
     }
   }
 
-  private void visitRange(Visit visit) {
-    LedRange range = visit.range;
+  private void runTask(MaintenanceTask task) {
+    RangeLeaderStateMachine range = task.range;
     // Recoveries load ranges regardless of the limit.
     int unloadSeconds =
         context.admission().isAtLoadLimit(context.table().countLoadedRanges()) ? 1 : UNLOAD_SECONDS;
-    if (range.getPhase() == LedRange.Phase.IDLE && range.getUnusedSeconds() >= unloadSeconds) {
+    if (range.getPhase() == RangeLeaderStateMachine.Phase.IDLE
+        && range.getUnusedSeconds() >= unloadSeconds) {
       if (!range.hasUnknownProposal()) {
         range.endLeadership(
             Failures.create(ErrorCode.RANGE_UNAVAILABLE, "the idle range was unloaded"));
@@ -176,31 +180,31 @@ final class RangeMaintainer {
     }
     range.sampleActivity();
     ActiveSegment segment = range.getSegment();
-    setTwoCopyBytes(visit, segment == null ? 0 : segment.getTwoCopyBytes());
-    boolean quiet =
-        range.getIdleNanos() >= QUIET_NANOS && !range.isInTransition() && visit.twoCopyBytes == 0;
-    long delaySeconds = quiet && !mustPollShard(range) ? QUIET_VISIT_SECONDS : 1;
+    setTwoCopyBytes(task, segment == null ? 0 : segment.getTwoCopyBytes());
+    boolean inactive =
+        range.getIdleNanos() >= INACTIVE_NANOS && !range.isInTransition() && task.twoCopyBytes == 0;
+    long delaySeconds = inactive && !mustPollShard(range) ? INACTIVE_INTERVAL_SECONDS : 1;
     if (segment != null) {
       long dueNanos = segment.getOpenedAtNanos() + range.getMaxSegmentAgeNanos();
       long remainingNanos = dueNanos - context.getNanoTime();
       if (remainingNanos <= SECOND_NANOS) {
-        sweeper.planAgeRoll(range, dueNanos);
+        rollScheduler.planAgeRoll(range, dueNanos);
       } else if (reclaimCount > 0 && exceedsShare(range)) {
-        // A quiet range gets no successor, and then unloads.
+        // An inactive range gets no successor, and then unloads.
         reclaimCount--;
-        sweeper.planAgeRoll(range, context.getNanoTime() + SECOND_NANOS);
+        rollScheduler.planAgeRoll(range, context.getNanoTime() + SECOND_NANOS);
       }
       delaySeconds = Math.clamp(remainingNanos / SECOND_NANOS, 1, delaySeconds);
-      expireProducers(visit, segment.getProducers());
+      expireProducers(task, segment.getProducers());
     }
-    visit.quiet = delaySeconds > 1;
-    scheduleVisit(visit, delaySeconds * Ticker.TICKS_PER_SECOND);
+    task.inactive = delaySeconds > 1;
+    scheduleTask(task, delaySeconds * Ticker.TICKS_PER_SECOND);
     if (!mustPollShard(range)) {
-      refreshIfDue(visit);
-    } else if (!visit.polling && range.getSecondsSinceShardRead() >= SILENT_REFRESH_SECONDS) {
-      visit.polling = true;
+      refreshIfDue(task);
+    } else if (!task.polling && range.getSecondsSinceShardRead() >= SILENT_REFRESH_SECONDS) {
+      task.polling = true;
       range.refreshState(result -> {
-        visit.polling = false;
+        task.polling = false;
         if (result.isFailure() && mustPollShard(range)) {
           range.failReaders(
               Failures.create(
@@ -211,61 +215,63 @@ final class RangeMaintainer {
     }
   }
 
-  private boolean exceedsShare(LedRange range) {
+  private boolean exceedsShare(RangeLeaderStateMachine range) {
     return range.getIdleNanos() >= TimeUnit.SECONDS.toNanos(UNLOAD_SECONDS)
         && requireNonNull(range.getPrefixUsage()).getRangeCount()
             > context.admission().computeRangeShare(context.table().countAdmittedRanges());
   }
 
-  private boolean mustPollShard(LedRange range) {
-    return areAllPeersSilent && range.getPhase() == LedRange.Phase.IDLE;
+  private boolean mustPollShard(RangeLeaderStateMachine range) {
+    return areAllPeersSilent && range.getPhase() == RangeLeaderStateMachine.Phase.IDLE;
   }
 
-  private void setTwoCopyBytes(Visit visit, long sizeBytes) {
-    twoCopyBytes += sizeBytes - visit.twoCopyBytes;
-    visit.twoCopyBytes = sizeBytes;
+  private void setTwoCopyBytes(MaintenanceTask task, long sizeBytes) {
+    twoCopyBytes += sizeBytes - task.twoCopyBytes;
+    task.twoCopyBytes = sizeBytes;
   }
 
-  private void scheduleVisit(Visit visit, long delayTicks) {
-    visit.scheduled.visit = null;
-    visit.scheduled = new ScheduledVisit();
-    visit.scheduled.visit = visit;
-    visitsByTick
+  private void scheduleTask(MaintenanceTask task, long delayTicks) {
+    task.scheduled.task = null;
+    task.scheduled = new ScheduledTask();
+    task.scheduled.task = task;
+    tasksByTick
         .computeIfAbsent(context.getTick() + delayTicks, _ -> new ArrayDeque<>())
-        .add(visit.scheduled);
+        .add(task.scheduled);
   }
 
   /** Scans a table only near a limit on producers. Otherwise its next seal expires entries. */
-  private void expireProducers(Visit visit, ProducerTable producers) {
+  private void expireProducers(MaintenanceTask task, ProducerTable producers) {
     int nowSeconds = context.getSeconds();
-    if (nowSeconds >= visit.nextExpirySeconds
+    if (nowSeconds >= task.nextExpirySeconds
         && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
-      visit.nextExpirySeconds = nowSeconds + EXPIRY_INTERVAL_SECONDS;
+      task.nextExpirySeconds = nowSeconds + EXPIRY_INTERVAL_SECONDS;
       context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
     }
   }
 
   /** An election affects all ranges of its shard at once, so the active ones spread their reads. */
-  private void refreshIfDue(Visit visit) {
-    LedRange range = visit.range;
-    boolean idle = range.getPhase() == LedRange.Phase.IDLE;
-    if ((!idle && range.getPhase() != LedRange.Phase.WRITING) || !range.mayHaveMissedNotice()) {
-      visit.refreshDueSeconds = -1;
-      visit.changeUnread = false;
-    } else if (visit.refreshDueSeconds < 0 && !idle) {
-      visit.refreshDueSeconds =
+  private void refreshIfDue(MaintenanceTask task) {
+    RangeLeaderStateMachine range = task.range;
+    boolean idle = range.getPhase() == RangeLeaderStateMachine.Phase.IDLE;
+    if ((!idle && range.getPhase() != RangeLeaderStateMachine.Phase.WRITING)
+        || !range.mayHaveMissedNotice()) {
+      task.refreshDueSeconds = -1;
+      task.changeUnread = false;
+    } else if (task.refreshDueSeconds < 0 && !idle) {
+      task.refreshDueSeconds =
           context.getSeconds()
               + context
                   .getLoop()
                   .environment()
                   .random()
-                  .nextInt(ACTIVE_REFRESH_SECONDS - 2 * QUIET_VISIT_SECONDS);
+                  .nextInt(ACTIVE_REFRESH_SECONDS - 2 * INACTIVE_INTERVAL_SECONDS);
     } else if (idle
         ? range.getSecondsSinceShardRead() >= IDLE_REFRESH_SECONDS
-        : context.getSeconds() >= visit.refreshDueSeconds) {
-      visit.refreshDueSeconds = context.getSeconds() + ACTIVE_REFRESH_SECONDS - QUIET_VISIT_SECONDS;
-      if (visit.changeUnread) {
-        readChange(visit);
+        : context.getSeconds() >= task.refreshDueSeconds) {
+      task.refreshDueSeconds =
+          context.getSeconds() + ACTIVE_REFRESH_SECONDS - INACTIVE_INTERVAL_SECONDS;
+      if (task.changeUnread) {
+        readChange(task);
       } else {
         range.refreshState(_ -> {});
       }

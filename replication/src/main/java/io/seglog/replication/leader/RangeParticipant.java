@@ -49,7 +49,7 @@ final class RangeParticipant {
       };
 
   private final LeaderContext context;
-  private final LedRange range;
+  private final RangeLeaderStateMachine range;
 
   /** Has the open transactions of {@code table}, ordered by first offset. */
   private Map<Long, OpenTransaction> openByProducer = new LinkedHashMap<>();
@@ -59,12 +59,12 @@ final class RangeParticipant {
   private int expiryCheckSeconds = -1;
   private boolean hasExpiredEntry;
 
-  RangeParticipant(LeaderContext context, LedRange range) {
+  RangeParticipant(LeaderContext context, RangeLeaderStateMachine range) {
     this.context = context;
     this.range = range;
   }
 
-  LedRange getRange() {
+  RangeLeaderStateMachine getRange() {
     return range;
   }
 
@@ -78,7 +78,7 @@ final class RangeParticipant {
 
   /** Returns whether the range has a transaction to end or an append that waits. */
   boolean isActive() {
-    return range.getPhase() != LedRange.Phase.ENDED
+    return range.getPhase() != RangeLeaderStateMachine.Phase.ENDED
         && !(openByProducer.isEmpty() && waitingByProducer.isEmpty());
   }
 
@@ -277,7 +277,7 @@ final class RangeParticipant {
     if (queue == null && (open == null || !open.isDecided())) {
       return;
     }
-    if (range.getPhase() != LedRange.Phase.WRITING) {
+    if (range.getPhase() != RangeLeaderStateMachine.Phase.WRITING) {
       if (open == null || open.isDecided()) {
         range.openSegmentIfIdle();
       }
@@ -313,13 +313,16 @@ final class RangeParticipant {
           return isTaken;
         };
     boolean isTaken = true;
-    while (isTaken && range.getPhase() == LedRange.Phase.WRITING && queue.hasAppends()) {
+    while (isTaken
+        && range.getPhase() == RangeLeaderStateMachine.Phase.WRITING
+        && queue.hasAppends()) {
       isTaken = queue.transferAppend(target);
     }
   }
 
   private void rollSegment(ActiveSegment segment) {
-    if (range.getPhase() == LedRange.Phase.WRITING && segment.equals(range.getSegment())) {
+    if (range.getPhase() == RangeLeaderStateMachine.Phase.WRITING
+        && segment.equals(range.getSegment())) {
       range.startRoll();
     }
   }

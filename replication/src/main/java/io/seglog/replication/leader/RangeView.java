@@ -11,10 +11,11 @@ import io.seglog.replication.peer.Ticker;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What readers see of a {@link LedRange}: its route and its offsets. It is a superclass because a
- * separate object would cost each acknowledgement and push a cache miss.
+ * What readers see of a {@link RangeLeaderStateMachine}: its route and its offsets. It is a
+ * superclass because a separate object would cost each acknowledgement and push a cache miss.
  */
-abstract sealed class RangeView extends ObservedRange implements LeaderRange permits LedRange {
+abstract sealed class RangeView extends ObservedRange implements LeaderRange
+    permits RangeLeaderStateMachine {
   /** The newest state in which this broker leads or recovers the range, without producer state. */
   private RangeState state = RangeState.getDefaultInstance();
 

@@ -28,7 +28,7 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
   private static final int QUORUM_SIZE = 2;
 
   final WritePipeline pipeline;
-  final LedRange range;
+  final RangeLeaderStateMachine range;
   final StoredSegment stored;
   long endOffset;
   long commitOffset;
@@ -61,7 +61,10 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
   private long missedBytes;
 
   ReplicatedSegment(
-      WritePipeline pipeline, LedRange range, StoredSegment stored, List<FollowerLink> links) {
+      WritePipeline pipeline,
+      RangeLeaderStateMachine range,
+      StoredSegment stored,
+      List<FollowerLink> links) {
     this.pipeline = pipeline;
     this.range = range;
     this.stored = stored;

@@ -41,7 +41,7 @@ final class SealProposal {
   private static final int MAX_URGENT_RETRY_COUNT = 2;
 
   private final LeaderContext context;
-  private final LedRange range;
+  private final RangeLeaderStateMachine range;
   private final SegmentId segmentId;
   private final List<BrokerIdentity> replicas;
   private final @Nullable ActiveSegment writer;
@@ -67,7 +67,7 @@ final class SealProposal {
   /** {@code writer} is null if this incarnation did not lead the segment. */
   SealProposal(
       LeaderContext context,
-      LedRange range,
+      RangeLeaderStateMachine range,
       SegmentInfo segment,
       @Nullable ActiveSegment writer,
       SegmentEnd end) {

@@ -11,7 +11,7 @@ final class SegmentAgeLimit {
 
   private SegmentAgeLimit() {}
 
-  static long computeMaxAgeNanos(LeaderContext context, LedRange range) {
+  static long computeMaxAgeNanos(LeaderContext context, RangeLeaderStateMachine range) {
     if (hasReclaimableSegment(context, range)) {
       return 0;
     }
@@ -29,14 +29,15 @@ final class SegmentAgeLimit {
    * A shard owns an interval of name hashes, so its ranges get similar values and still share Raft
    * entries. Each broker starts at another shard.
    */
-  private static double computeJitter(LeaderContext context, LedRange range) {
+  private static double computeJitter(LeaderContext context, RangeLeaderStateMachine range) {
     int rotation = (int) Hashes.mixBits(context.getLoop().identity().getBrokerId());
     int position = range.getRangeId().getTopicId().getNameHash() + rotation;
     return MAX_JITTER * (double) Integer.toUnsignedLong(position) / 0x1p32;
   }
 
   /** Only a sealed segment is deleted, and a topic at its storage quota never fills this one. */
-  private static boolean hasReclaimableSegment(LeaderContext context, LedRange range) {
+  private static boolean hasReclaimableSegment(
+      LeaderContext context, RangeLeaderStateMachine range) {
     if (range.getSegment() == null || context.admission().findQuotaRefusal(range) == null) {
       return false;
     }

@@ -30,7 +30,7 @@ sealed class WriterSketch permits RangeActivity {
   private int remainingTurnCount;
   private boolean nearby;
 
-  void addBatch(long writerKey, boolean isClientNearby) {
+  void addBatch(long writerKey, boolean isClientInLocalDatacenter) {
     batchCount++;
     long writer = hashWriter(writerKey);
     if (writer == lastWriter) {
@@ -51,7 +51,7 @@ sealed class WriterSketch permits RangeActivity {
     }
     int expectedWriterCount = (int) Math.min(MAX_WRITER_COUNT, Long.MAX_VALUE / writer);
     remainingTurnCount = MAX_MISSED_INTERVAL_COUNT * (2 + expectedWriterCount);
-    nearby = isClientNearby;
+    nearby = isClientInLocalDatacenter;
     if (minWriterTurnCount < CONFIRMING_TURN_COUNT
         && ++minWriterTurnCount == CONFIRMING_TURN_COUNT) {
       confirmedMinWriter = writer;

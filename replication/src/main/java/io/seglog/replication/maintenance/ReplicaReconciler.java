@@ -175,7 +175,8 @@ final class ReplicaReconciler {
       callback.accept(Outcome.RECONCILED);
     } else if (activeReplicas.isActive(segmentId)) {
       if (replica.isDamaged()) {
-        // Only a sealed segment is repaired, and a quiet one would stay active for its age limit.
+        // Only a sealed segment is repaired, and an inactive one would stay active for its age
+        // limit.
         activeReplicas.requestSeal(segmentId);
       }
       callback.accept(replica.isDamaged() ? Outcome.RETRY_LATER : Outcome.RECONCILED);

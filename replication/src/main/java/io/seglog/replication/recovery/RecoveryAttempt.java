@@ -48,7 +48,7 @@ final class RecoveryAttempt {
   private int pendingFenceCount;
   private boolean awaitingQuorum = true;
   private boolean unclean;
-  private List<Salvage.Source> unlistedCopies = List.of();
+  private List<UncleanRebuild.Source> unlistedCopies = List.of();
 
   RecoveryAttempt(
       Recoveries recoveries,
@@ -177,7 +177,7 @@ final class RecoveryAttempt {
    */
   private void findUnlistedCopies() {
     Membership membership = context.loop().membership();
-    FanOut.<Member, Salvage.Source>collectResults(
+    FanOut.<Member, UncleanRebuild.Source>collectResults(
         membership.listMembers().stream()
             .filter(member -> !isListed(member.identity()) && !membership.isLost(member.identity()))
             .toList(),
@@ -189,16 +189,16 @@ final class RecoveryAttempt {
                   sources.stream()
                       .filter(source -> source.endOffset() > state.getSealedEndOffset())
                       .toList();
-              salvageBatches();
+              rebuildUncleanly();
             }));
   }
 
-  private void fenceUnlistedBroker(Member member, Consumer<Result<Salvage.Source>> done) {
+  private void fenceUnlistedBroker(Member member, Consumer<Result<UncleanRebuild.Source>> done) {
     int brokerId = member.getBrokerId();
     if (member.isDead()) {
       // The operator's request expires before a fence does, and its error would name no broker.
       done.accept(
-          Salvage.createSourceFailure(
+          UncleanRebuild.createSourceFailure(
               brokerId, Failures.create(ErrorCode.UNREACHABLE, "gossip reports it as dead")));
       return;
     }
@@ -207,7 +207,9 @@ final class RecoveryAttempt {
         .fenceReplica(
             brokerId,
             segmentId,
-            result -> done.accept(Salvage.createSource(member.identity(), result, Long.MAX_VALUE)));
+            result ->
+                done.accept(
+                    UncleanRebuild.createSource(member.identity(), result, Long.MAX_VALUE)));
   }
 
   private boolean isListed(BrokerIdentity broker) {
@@ -215,7 +217,7 @@ final class RecoveryAttempt {
   }
 
   /** Collects in the local replica every batch that any broker can still serve. */
-  private void salvageBatches() {
+  private void rebuildUncleanly() {
     List<Integer> indexes = quorum.listNonEmptyIndexes();
     if (indexes.isEmpty() && unlistedCopies.isEmpty()) {
       completeWithEmptySegment();
@@ -225,12 +227,13 @@ final class RecoveryAttempt {
       failAttempt("this broker holds no batch of the segment");
       return;
     }
-    List<Salvage.Source> sources =
+    List<UncleanRebuild.Source> sources =
         Stream.concat(
                 indexes.stream()
                     .sorted(Comparator.comparing(index -> index != localIndex))
                     .map(index ->
-                        new Salvage.Source(replicas.get(index), quorum.getReplicaEndOffset(index))),
+                        new UncleanRebuild.Source(
+                            replicas.get(index), quorum.getReplicaEndOffset(index))),
                 unlistedCopies.stream())
             .toList();
     if (!context.isStoreWritable()
@@ -241,17 +244,17 @@ final class RecoveryAttempt {
       selectEnd();
       return;
     }
-    new Salvage(
+    new UncleanRebuild(
             context,
             copier,
             segmentId,
             state.getSealedEndOffset(),
             sources,
-            Result.forwardFailure(callback, this::selectSalvagedEnd))
+            Result.forwardFailure(callback, this::selectRebuiltEnd))
         .copyNextChunk();
   }
 
-  private void selectSalvagedEnd(StoredSegment salvaged) {
+  private void selectRebuiltEnd(StoredSegment rebuilt) {
     SegmentStore store = context.loop().store();
     StoredSegment original = store.findSegment(segmentId);
     boolean sealedElsewhere =
@@ -259,19 +262,19 @@ final class RecoveryAttempt {
             ? quorum.listNonEmptyIndexes().contains(localIndex)
             : original.getSealedEndOffset() != StoredSegment.NOT_SEALED;
     if (sealedElsewhere) {
-      store.deleteSegment(salvaged);
+      store.deleteSegment(rebuilt);
       failAttempt("another broker sealed the segment");
-    } else if (salvaged.getEndOffset() == salvaged.getBaseOffset()) {
-      store.deleteSegment(salvaged);
+    } else if (rebuilt.getEndOffset() == rebuilt.getBaseOffset()) {
+      store.deleteSegment(rebuilt);
       completeWithEmptySegment();
     } else {
       if (original != null && original.isDamaged()) {
-        store.markDamaged(salvaged);
+        store.markDamaged(rebuilt);
       }
-      store.publishReplacement(salvaged);
+      store.publishReplacement(rebuilt);
       recoveries.followers.discardReplica(segmentId);
       recoveries.followers.reportUnresolved(segmentId);
-      scanReplica(salvaged, describeEnd(salvaged), ProducerCheckpoint.getDefaultInstance());
+      scanReplica(rebuilt, describeEnd(rebuilt), ProducerCheckpoint.getDefaultInstance());
     }
   }
 
@@ -298,15 +301,16 @@ final class RecoveryAttempt {
   }
 
   /**
-   * Lists the salvaged replica as the only complete one. Any other may be damaged, and reports
-   * itself once it has checked. If none does, {@link SealedSegmentSalvager} completes the segment.
+   * Lists the rebuilt replica as the only complete one. Any other may be damaged, and reports
+   * itself once it has checked. If none does, {@link UncleanSegmentRebuilder} completes the
+   * segment.
    */
   private void completeUncleanSeal(Seal.Builder seal, ProducerTable producers) {
     BrokerIdentity local = context.loop().identity();
-    Optional<Salvage.Source> remoteCopy =
+    Optional<UncleanRebuild.Source> remoteCopy =
         unlistedCopies.stream()
             .filter(copy -> !context.isLocalBroker(copy.replica().getBrokerId()))
-            .max(Comparator.comparingLong(Salvage.Source::endOffset));
+            .max(Comparator.comparingLong(UncleanRebuild.Source::endOffset));
     int listedIndex =
         ReplicaSet.fromSegment(state.getActiveSegment()).findIndex(local.getStorageId());
     if (listedIndex >= 0) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class SequenceValidatorTest {
   private static final long END_OFFSET = 112;
   private static final AppendOptions NATIVE =
-      AppendOptions.ofWriter(0, /* isClientNearby= */ false);
+      AppendOptions.ofWriter(0, /* isClientInLocalDatacenter= */ false);
 
   private final ProducerTable producers = new ProducerTable();
 

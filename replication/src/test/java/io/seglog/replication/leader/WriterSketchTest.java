@@ -34,7 +34,7 @@ class WriterSketchTest {
   private WriterSummary addBatches(WriterSketch sketch, long firstId, long endId, int batchCount) {
     random
         .longs(batchCount, firstId, endId)
-        .forEach(id -> sketch.addBatch(1 + id, /* isClientNearby= */ false));
+        .forEach(id -> sketch.addBatch(1 + id, /* isClientInLocalDatacenter= */ false));
     return sketch.createSummary();
   }
 }

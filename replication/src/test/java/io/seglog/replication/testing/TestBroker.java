@@ -221,7 +221,8 @@ public final class TestBroker {
             leaders.appendBatch(
                 rangeId,
                 batch,
-                AppendOptions.ofWriter(batch.getProducerId(), /* isClientNearby= */ false),
+                AppendOptions.ofWriter(
+                    batch.getProducerId(), /* isClientInLocalDatacenter= */ false),
                 listener,
                 0));
   }

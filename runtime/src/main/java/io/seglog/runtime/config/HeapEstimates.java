@@ -9,7 +9,7 @@ public final class HeapEstimates {
   public static final int TLS_CONNECTION_BYTES = 8 << 10;
   public static final int SUBSCRIPTION_BYTES = 128;
   public static final int FETCHED_PARTITION_BYTES = 320;
-  public static final int LED_RANGE_BYTES = 1536;
+  public static final int LOADED_RANGE_BYTES = 1536;
   public static final int FOLLOWED_SEGMENT_BYTES = 640;
   public static final int SEGMENT_FENCE_BYTES = 80;
 
@@ -18,7 +18,7 @@ public final class HeapEstimates {
    * power of two for their stored state.
    */
   public static final int REPLICATED_RANGE_BYTES =
-      Integer.highestOneBit(LED_RANGE_BYTES + 2 * FOLLOWED_SEGMENT_BYTES) * 2;
+      Integer.highestOneBit(LOADED_RANGE_BYTES + 2 * FOLLOWED_SEGMENT_BYTES) * 2;
 
   /** An entry of a producer table, including unused capacity. */
   public static final int PRODUCER_BYTES = 128;

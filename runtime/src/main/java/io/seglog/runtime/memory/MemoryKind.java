@@ -36,7 +36,7 @@ public enum MemoryKind {
       STATE,
       "replication_loaded_ranges",
       "Ranges that this broker leads, loads or recovers.",
-      HeapEstimates.LED_RANGE_BYTES),
+      HeapEstimates.LOADED_RANGE_BYTES),
   LED_PRODUCERS(
       STATE,
       "replication_led_producer_bytes",

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 /** Samples the ranges that this broker leads, and reports each fragment to its coordinator. */
 final class FragmentReporter {
   private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long QUIET_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long LOW_LOAD_SAMPLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Limits the share of CPU time that sampling takes on a broker with very many ranges. */
   private static final long MIN_SAMPLE_NANOS_PER_RANGE = TimeUnit.MICROSECONDS.toNanos(50);
@@ -79,14 +79,15 @@ final class FragmentReporter {
           table.setRanges(ranges);
           reportFragments();
           publishGroupLeaders();
-          boolean quiet =
+          boolean lowLoad =
               table.getFragments().stream().noneMatch(Fragment::isChanging)
                   && table.getUnlabeledRanges().stream()
                       .allMatch(range -> range.bytesPerSecond() == 0);
           nextSampleNanos =
               clock.getNanoTime()
                   + Math.max(
-                      quiet ? QUIET_SAMPLE_NANOS : 0, ranges.size() * MIN_SAMPLE_NANOS_PER_RANGE);
+                      lowLoad ? LOW_LOAD_SAMPLE_NANOS : 0,
+                      ranges.size() * MIN_SAMPLE_NANOS_PER_RANGE);
           scheduleRound();
         });
   }

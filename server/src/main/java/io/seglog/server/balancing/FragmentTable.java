@@ -33,7 +33,7 @@ final class FragmentTable {
   private static final int MIN_RANGE_LIMIT = 4096;
 
   private static final int MIN_RANGE_RATE_DIVISOR = 64;
-  private static final int MAX_QUIET_BATCH_COUNT = 3;
+  private static final int MAX_LOW_LOAD_BATCH_COUNT = 3;
 
   private static final long GATHERING_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MIN_GATHERING_FRAGMENT_COUNT = 3;
@@ -49,7 +49,7 @@ final class FragmentTable {
   private final LabelResolver resolver;
   private final Map<Long, Fragment> fragmentsByLabel = new TreeMap<>();
   private final Fragment unlabeled;
-  private final Fragment quiet;
+  private final Fragment lowLoad;
   private final long minRangeBytesPerSecond;
   private long settledNanos;
   private long gatheringEndNanos;
@@ -64,7 +64,7 @@ final class FragmentTable {
     resolver = new LabelResolver(environment);
     this.mover = mover;
     unlabeled = new Fragment(LabelResolver.NO_LABEL, clock);
-    quiet = new Fragment(LabelResolver.NO_LABEL, clock);
+    lowLoad = new Fragment(LabelResolver.NO_LABEL, clock);
     minRangeBytesPerSecond = minGroupBytesPerSecond / MIN_RANGE_RATE_DIVISOR;
     settledNanos = clock.getNanoTime();
     gatheringEndNanos = settledNanos;
@@ -81,18 +81,18 @@ final class FragmentTable {
     Map<Long, List<RangeLoad>> rangesByLabel =
         resolver.groupRanges(
             ranges.stream().filter(range -> !mover.isMoving(range.rangeId())).toList());
-    List<RangeLoad> quietRanges = new ArrayList<>();
+    List<RangeLoad> lowLoadRanges = new ArrayList<>();
 
     rangesByLabel
         .values()
         .forEach(members -> {
           int memberCount = members.size();
-          List<RangeLoad> quietMembers = selectQuietRanges(members, meanLoad);
-          quietRanges.addAll(quietMembers);
+          List<RangeLoad> lowLoadMembers = selectLowLoadRanges(members, meanLoad);
+          lowLoadRanges.addAll(lowLoadMembers);
 
-          members.removeIf(range -> quietMembers.size() == memberCount || isQuiet(range));
+          members.removeIf(range -> lowLoadMembers.size() == memberCount || hasLowLoad(range));
         });
-    quiet.setRanges(quietRanges, meanLoad);
+    lowLoad.setRanges(lowLoadRanges, meanLoad);
     unlabeled.setRanges(rangesByLabel.getOrDefault(LabelResolver.NO_LABEL, List.of()), meanLoad);
 
     rangesByLabel.remove(LabelResolver.NO_LABEL);
@@ -142,9 +142,9 @@ final class FragmentTable {
   List<RangeLoad> listUngroupedRanges(MoveLoadRequest request) {
     double fairLoad =
         computeMean(member -> (double) MovePlanner.getLoad(member, request.getRole()));
-    // Quiet ranges move only to give a nearly idle broker its share.
+    // Low-load ranges move only to give a nearly idle broker its share.
     return (double) request.getRequesterBytesPerSecond() < Shares.MAX_IDLE_LOAD * fairLoad
-        ? Stream.concat(unlabeled.getRanges().stream(), quiet.getRanges().stream()).toList()
+        ? Stream.concat(unlabeled.getRanges().stream(), lowLoad.getRanges().stream()).toList()
         : unlabeled.getRanges();
   }
 
@@ -157,7 +157,7 @@ final class FragmentTable {
   /** The fragment with {@code retainedLabel} counts as settled. */
   LeaderCapacity computeCapacity(long retainedLabel) {
     Member local = membership.getLocalMember();
-    double settledShare = quiet.getShare();
+    double settledShare = lowLoad.getShare();
     double transientShare = 0;
     int settledRangeCount = 0;
     for (Fragment fragment : getFragments()) {
@@ -203,7 +203,8 @@ final class FragmentTable {
   void moveFragment(MoveFragmentRequest request) {
     Fragment fragment = fragmentsByLabel.get(request.getLabel());
     if (fragment != null && !fragment.isMeasured()) {
-      // Balancing may just have moved busy ranges here, which the coordinator takes for quiet ones.
+      // Balancing may just have moved busy ranges here, which the coordinator takes for low-load
+      // ones.
       fragment.requestReport();
     } else if (fragment != null) {
       fragmentsByLabel.remove(request.getLabel());
@@ -225,28 +226,28 @@ final class FragmentTable {
   }
 
   /**
-   * Among many quiet ranges, a few always exceed the limit by chance. Moving them would remove no
-   * connection, and would never end.
+   * Among many low-load ranges, a few always exceed the limit by chance. Moving them would remove
+   * no connection, and would never end.
    */
-  private List<RangeLoad> selectQuietRanges(List<RangeLoad> members, double meanLoad) {
-    Map<Boolean, List<RangeLoad>> rangesByQuietness =
-        members.stream().collect(Collectors.partitioningBy(this::isQuiet));
-    List<RangeLoad> quietMembers = rangesByQuietness.getOrDefault(true, List.of());
-    List<RangeLoad> others = rangesByQuietness.getOrDefault(false, List.of());
+  private List<RangeLoad> selectLowLoadRanges(List<RangeLoad> members, double meanLoad) {
+    Map<Boolean, List<RangeLoad>> rangesByLowLoad =
+        members.stream().collect(Collectors.partitioningBy(this::hasLowLoad));
+    List<RangeLoad> lowLoadMembers = rangesByLowLoad.getOrDefault(true, List.of());
+    List<RangeLoad> others = rangesByLowLoad.getOrDefault(false, List.of());
     boolean negligible =
-        others.size() < quietMembers.size()
+        others.size() < lowLoadMembers.size()
             && (double) others.stream().mapToLong(RangeLoad::recentBytesPerSecond).sum()
                 < Shares.computeNegligibleShare(/* fragmentShare= */ 1) * meanLoad;
-    return negligible ? List.copyOf(members) : quietMembers;
+    return negligible ? List.copyOf(members) : lowLoadMembers;
   }
 
   /**
-   * A roll costs as much CPU time as about 100 appends, which gathering a quiet range would not
+   * A roll costs as much CPU time as about 100 appends, which gathering a low-load range would not
    * repay. A busy range that has just arrived has no rate yet.
    */
-  private boolean isQuiet(RangeLoad range) {
+  private boolean hasLowLoad(RangeLoad range) {
     return range.bytesPerSecond() == 0
-        ? range.writers().batchCount() <= MAX_QUIET_BATCH_COUNT
+        ? range.writers().batchCount() <= MAX_LOW_LOAD_BATCH_COUNT
         : range.bytesPerSecond() < minRangeBytesPerSecond;
   }
 

@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
- * Names the affinity group of a range by the min-hash of its writers. A quiet range has seen only
- * some of them, so it takes the label that these writers have on other ranges of this broker.
+ * Names the affinity group of a range by the min-hash of its writers. A low-load range has seen
+ * only some of them, so it takes the label that these writers have on other ranges of this broker.
  *
  * <p>A range with a confirmed label or numerous writers is labeled by itself. Otherwise one topic
  * that all teams write would join them into one group.

@@ -111,7 +111,7 @@ final class MovePlanner {
         fragments.stream()
             .sorted(Comparator.comparingDouble(Fragment::getShare).reversed())
             .toList()) {
-      // Quiet ranges have seen few of their group's writers, and so form fragments with other
+      // Low-load ranges have seen few of their group's writers, and so form fragments with other
       // labels.
       boolean mayBeRemainder =
           largest != null

@@ -18,10 +18,10 @@ final class Shares {
   static final double MIN_SPLITTING_LOAD = 1.2;
   static final double MAX_UNDERLOAD = 0.75;
 
-  /** Below this load, a broker takes even quiet ranges. */
+  /** Below this load, a broker takes even low-load ranges. */
   static final double MAX_IDLE_LOAD = 0.6;
 
-  // Up to this load, a fragment may grow by this fraction, to collect late and quiet ranges.
+  // Up to this load, a fragment may grow by this fraction, to collect late and low-load ranges.
   private static final double MAX_COLLECTING_LOAD = 1.3;
   private static final double NEGLIGIBLE_GROWTH = 0.04;
 

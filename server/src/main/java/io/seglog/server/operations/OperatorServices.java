@@ -27,7 +27,7 @@ public final class OperatorServices {
         new ConfirmedHealth(
             broker.controlLoop().membership(), healthService, new ConnectionCheck(caller));
     var sealer = new UncleanSealer(broker, caller);
-    var salvager = new RangeSalvager(broker, caller, sealer);
+    var uncleanRebuilder = new UncleanRangeRebuilder(broker, caller, sealer);
     rpc.registerMethod(
         OperatorMethods.GET_CLUSTER_HEALTH,
         call -> confirmedHealth.getHealth(call.getRequest(), call::sendResult));
@@ -41,7 +41,7 @@ public final class OperatorServices {
                 call.getChannel()
                     .getState(CommandSession.class, CommandSession::new)
                     .createCommand(call)));
-    rpc.registerMethod(OperatorMethods.SEAL_UNCLEANLY, salvager::salvageRange);
+    rpc.registerMethod(OperatorMethods.SEAL_UNCLEANLY, uncleanRebuilder::rebuildRange);
     rpc.registerMethod(
         BrokerStatusService.SET_BROKER_STATE,
         call -> statusService.setState(call.getRequest(), call::sendResult));
@@ -49,8 +49,8 @@ public final class OperatorServices {
         UncleanSealer.SEAL_LOCAL_REPLICA,
         call -> sealer.sealLocalReplica(call.getRequest(), call::sendResult));
     rpc.registerMethod(
-        RangeSalvager.SALVAGE_SEALED_SEGMENT,
-        call -> salvager.salvageLocalReplica(call.getRequest(), call::sendResult));
+        UncleanRangeRebuilder.SALVAGE_SEALED_SEGMENT,
+        call -> uncleanRebuilder.rebuildLocalReplica(call.getRequest(), call::sendResult));
     var assessor =
         new StorageLossAssessor(broker.controlLoop().membership(), caller, healthService);
     rpc.registerMethod(

@@ -1,6 +1,6 @@
 package io.seglog.simulation.admin;
 
-import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static io.seglog.simulation.fixture.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
@@ -29,7 +29,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -20,7 +20,7 @@ import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import io.seglog.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.seglog.simulation.fairness;
 
-import static io.seglog.simulation.guarantees.ClusterFixture.getMetric;
+import static io.seglog.simulation.fixture.ClusterFixture.getMetric;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.producer.ProducerConfig;
@@ -17,7 +17,7 @@ import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.seglog.simulation.kafka;
 
 import static io.seglog.simulation.SimulatedKafkaClient.UNNAMED;
-import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static io.seglog.simulation.fixture.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.common.TopicRange;
@@ -10,8 +10,8 @@ import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Route;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
-import io.seglog.simulation.guarantees.KafkaTopicProbe;
+import io.seglog.simulation.fixture.ClusterFixture;
+import io.seglog.simulation.fixture.KafkaTopicProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

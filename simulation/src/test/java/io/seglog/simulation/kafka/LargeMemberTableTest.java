@@ -10,7 +10,7 @@ import io.seglog.protocol.message.MembershipHints;
 import io.seglog.runtime.disk.AtomicFile;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package io.seglog.simulation.kafka;
 
-import static io.seglog.simulation.guarantees.ClusterFixture.TOPIC;
+import static io.seglog.simulation.fixture.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.runtime.Address;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.util.HashSet;
 import java.util.List;
 import org.apache.kafka.common.compress.Compression;

@@ -6,7 +6,7 @@ import io.seglog.protocol.Result;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Map;

@@ -22,7 +22,7 @@ import io.seglog.server.Broker;
 import io.seglog.server.BrokerContext;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /**
- * A stand-in has the handshake of the releases before 0.4. {@code bin/check-upgrade} runs those.
+ * A stand-in has the handshake of the releases before 0.4. {@code dev/check-upgrade} runs those.
  */
 class EarlierReleaseTest {
   private static final String UPGRADE_STEP = "stop all brokers, then start them with 0.4";

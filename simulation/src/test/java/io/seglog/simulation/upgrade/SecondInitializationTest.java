@@ -21,7 +21,7 @@ import io.seglog.runtime.simulated.Simulator;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
-import io.seglog.simulation.guarantees.ClusterFixture;
+import io.seglog.simulation.fixture.ClusterFixture;
 import io.seglog.storage.StorageSettings;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -24,7 +24,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
-/** {@code bin/audit-promises}: runs the workloads and faults, and prints the findings. */
+/** {@code dev/audit-promises}: runs the workloads and faults, and prints the findings. */
 @Command(
     name = "audit-promises",
     description = "Checks the documented promises on a local cluster under load and faults.",

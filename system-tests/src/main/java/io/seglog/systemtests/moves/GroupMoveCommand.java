@@ -18,7 +18,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code bin/check-group-moves}. */
+/** {@code dev/check-group-moves}. */
 @Command(
     name = "check-group-moves",
     description = "Measures consumer groups while brokers restart, join, leave and crash.",

@@ -24,7 +24,7 @@ enum Library {
   CURRENT_SARAMA;
 
   /**
-   * Returns the program of a library outside the JVM, as {@code bin/check-group-moves} sets it up.
+   * Returns the program of a library outside the JVM, as {@code dev/check-group-moves} sets it up.
    */
   List<String> getProgram() {
     Path tools = Programs.HOME.resolve(".tools");

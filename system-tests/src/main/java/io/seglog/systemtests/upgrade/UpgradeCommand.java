@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code bin/check-upgrade}. */
+/** {@code dev/check-upgrade}. */
 @Command(
     name = "check-upgrade",
     mixinStandardHelpOptions = true,

@@ -28,7 +28,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code bin/check-usage}. */
+/** {@code dev/check-usage}. */
 @Command(
     name = "check-usage",
     mixinStandardHelpOptions = true,

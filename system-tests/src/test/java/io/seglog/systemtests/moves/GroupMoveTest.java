@@ -9,7 +9,7 @@ import java.util.EnumSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The short form of {@code bin/check-group-moves}, with the libraries that all tests have. */
+/** The short form of {@code dev/check-group-moves}, with the libraries that all tests have. */
 class GroupMoveTest {
   @RegisterExtension final ClusterExtension cluster = new ClusterExtension(3);
 
