@@ -63,5 +63,18 @@ Not checked: more than 20 brokers, the loss of all three acceptors with outdated
 A majority of disks from before the first change took the empty policy as a copy, and kept it. Brokers with current disks that started later adopted it from that majority. So deny rules
 lapsed on all brokers, also for the shards that had returned, for as long as the head was unreadable. The empty policy is now an assumption, which no peer gets, and which the gossiped setting withdraws.
 
-While only old disks run, no rule can tell them from a cluster that uses only files. Requiring an answer of every broker would close that too, but the head is unreadable only if a broker is down,
-so such a cluster would again lock out all users. What remains is a login while no current voter runs, and so no shard serves topics unless most of its own voters are old, and the delay of gossip after that.
+That left a login while only old disks run: three of five brokers, one of them a voter, admitted a user whom a stored rule denied. We had argued that no rule can tell them from a cluster that uses only files.
+That holds only while no shard has a quorum. Both runs then have the same disks and messages, so a broker must admit in both or in neither. But no topic is served then either, so refusing costs only
+the metrics of users who are no administrators. A shard that has a quorum is current by G6, and so can answer the question, if every shard is told before the first change.
+
+| Option | Assessment |
+|---|---|
+| A flag in every initial shard, read from any one (chosen) | It closes the hole, and a cluster without a policy works while any such shard does. The first change needs all of them. |
+| A flag in all shards but one, read from two | The first change would survive an outage, but a cluster without a policy would lock its users out with one shard left. |
+| An answer of every broker | The head is unreadable only if a broker is down, so every such outage would lock the users out. |
+| A setting that enables stored rules | Off by default, it fails Kafka's tools. On by default, it locks out clusters that never use it. |
+| No stored deny rule for the users of the files | An empty policy would then grant nothing extra, but `deny *` would not mean everyone. |
+
+A recovered shard may have lost the flag, so its answer counts only if the head is lost as well, and no other shard has the flag. Without that exception, a cluster whose only shard was
+ever recovered, also under 0.3, would admit nobody until `access restore`. Its price is the loss of deny rules when an operator recovers the shards with data loss while only old disks run.
+`LoginDuringOutageTest` asserted the admission on old disks, and now asserts the refusal.

@@ -32,10 +32,14 @@ final class AcceptorMap {
     return Result.ofValue(getAcceptors(index >= 0 ? index : -index - 2));
   }
 
+  /** Returns the acceptors of each interval, or none until all shards are known. */
+  List<Acceptors> listIntervals() {
+    return IntStream.range(0, countIntervals()).mapToObj(this::getAcceptors).toList();
+  }
+
   /** Returns the acceptors of each interval that {@code shardId} stores. */
   List<Acceptors> listIntervals(int shardId) {
-    return IntStream.range(0, countIntervals())
-        .mapToObj(this::getAcceptors)
+    return listIntervals().stream()
         .filter(acceptors -> acceptors.shardIds().contains(shardId))
         .toList();
   }

@@ -2,6 +2,7 @@ package io.seglog.security.store;
 
 import io.seglog.membership.gossip.MembershipService;
 import io.seglog.metadata.register.RegisterClient;
+import io.seglog.metadata.register.ShardFlag;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessChange;
@@ -37,6 +38,7 @@ public final class AccessService {
   private final PolicyWriter writer;
   private final PolicyRewriter rewriter;
   private final PolicyPoller poller;
+  private final ShardFlag usedFlag;
 
   public AccessService(
       RpcNode rpc,
@@ -52,7 +54,8 @@ public final class AccessService {
     loader = new PolicyLoader(registers, peers, membership.getShardMap());
     writer = new PolicyWriter(registers, peers, loader);
     rewriter = new PolicyRewriter(registers, peers, loader);
-    poller = new PolicyPoller(peers, loader, rewriter);
+    usedFlag = registers.createUsedFlag();
+    poller = new PolicyPoller(peers, loader, rewriter, usedFlag);
     rpc.getEnvironment().memory().addSource(MemoryKind.ACCESS_POLICY, policy::getHeapBytes);
     rpc.getEnvironment()
         .metrics()
@@ -123,16 +126,14 @@ public final class AccessService {
       FanOut.collectValues(changes, this::applyChange, callback);
       return;
     }
-    membership.publishSettings(
-        List.of(PolicyPeers.USED_SETTING),
-        published -> {
-          if (published.isSuccess()) {
-            FanOut.collectValues(changes, this::applyChange, callback);
-          } else {
-            callback.accept(
-                Collections.nCopies(changes.size(), Result.ofFailure(published.getFailure())));
-          }
-        });
+    recordFirstUse(published -> {
+      if (published.isSuccess()) {
+        FanOut.collectValues(changes, this::applyChange, callback);
+      } else {
+        callback.accept(
+            Collections.nCopies(changes.size(), Result.ofFailure(published.getFailure())));
+      }
+    });
   }
 
   /** Returns the failure with which {@link #applyChanges} would refuse {@code change} at once. */
@@ -159,6 +160,27 @@ public final class AccessService {
         rewriter.repairRegisters(/* acceptsDataLoss= */ true, callback);
       } else {
         callback.accept(result.flatMap(_ -> Result.DONE));
+      }
+    });
+  }
+
+  /** Makes it evident, to a broker that cannot read the head, that the policy may not be empty. */
+  private void recordFirstUse(Consumer<Result<Empty>> callback) {
+    Runnable publishSetting =
+        () -> membership.publishSettings(List.of(PolicyPeers.USED_SETTING), callback);
+    if (peers.isPolicyUsed()) {
+      publishSetting.run();
+      return;
+    }
+    usedFlag.setFlag(result -> {
+      if (result.isSuccess()) {
+        publishSetting.run();
+      } else {
+        callback.accept(
+            Result.ofFailure(
+                result.getFailure().getCode(),
+                "the first stored user, rule or quota needs every shard: "
+                    + result.getFailure().getMessage()));
       }
     });
   }

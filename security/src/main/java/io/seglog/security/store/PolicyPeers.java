@@ -32,7 +32,7 @@ record PolicyPeers(RpcNode rpc, MembershipService membership, StoredPolicy polic
   static final RpcMethod<FetchAccessRequest, AccessPage> FETCH_ACCESS =
       new RpcMethod<>(MessageType.FETCH_ACCESS, FetchAccessRequest.parser(), AccessPage.parser());
 
-  /** Published before the first commit, and never removed. */
+  /** Published after the flag in the shards and before the first commit, and never removed. */
   static final ClusterSetting USED_SETTING =
       ClusterSetting.newBuilder()
           .setKind(ClusterSetting.Kind.FEATURE)
@@ -47,6 +47,13 @@ record PolicyPeers(RpcNode rpc, MembershipService membership, StoredPolicy polic
   private static final int SURVEY_SIZE = 31;
   private static final int PAGE_BYTES = 128 << 10;
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  enum SurveyResult {
+    ADOPTED,
+    /** No broker that answers knows of a change, but all of them may have old disks. */
+    UNUSED,
+    FAILED
+  }
 
   private record Answer(Member member, AccessPage page) {
     long getVersion() {
@@ -97,12 +104,10 @@ record PolicyPeers(RpcNode rpc, MembershipService membership, StoredPolicy polic
   }
 
   /**
-   * Adopts the newest copy in a sample of the brokers, and reports whether it did. With {@code
-   * needsMajority}, most of the sample must have a copy, since a lone one may be of any age. If no
-   * broker that answers knows of a change, the policy is only assumed to be empty, because all of
-   * them may have old disks.
+   * Adopts the newest copy in a sample of the brokers. With {@code needsMajority}, most of the
+   * sample must have a copy, since a lone one may be of any age.
    */
-  void adoptNewestCopy(boolean needsMajority, Consumer<Boolean> callback) {
+  void adoptNewestCopy(boolean needsMajority, Consumer<SurveyResult> callback) {
     var members = new ArrayList<>(membership.listMembers());
     Collections.shuffle(members, rpc.getEnvironment().random());
     List<Member> sample = members.subList(0, Math.min(SURVEY_SIZE, members.size()));
@@ -122,18 +127,22 @@ record PolicyPeers(RpcNode rpc, MembershipService membership, StoredPolicy polic
           List<Answer> copies =
               answers.stream().filter(answer -> isUnused || answer.page.hasState()).toList();
           if (copies.size() <= (needsMajority ? sample.size() / 2 : 0)) {
-            callback.accept(false);
+            callback.accept(SurveyResult.FAILED);
             return;
           }
           Answer newest = Collections.max(copies, Comparator.comparingLong(Answer::getVersion));
+          Consumer<Boolean> reportAdoption =
+              adopted -> callback.accept(adopted ? SurveyResult.ADOPTED : SurveyResult.FAILED);
           if (isUnused) {
-            policy.assumeEmpty();
-            callback.accept(true);
+            callback.accept(SurveyResult.UNUSED);
           } else if (newest.getVersion() == 0) {
-            callback.accept(policy.applyDocuments(AccessVersion.getDefaultInstance(), List.of()));
+            reportAdoption.accept(
+                policy.applyDocuments(AccessVersion.getDefaultInstance(), List.of()));
           } else {
             fetchCopy(
-                newest.member, newest.getVersion(), result -> callback.accept(result.isSuccess()));
+                newest.member,
+                newest.getVersion(),
+                result -> reportAdoption.accept(result.isSuccess()));
           }
         });
   }

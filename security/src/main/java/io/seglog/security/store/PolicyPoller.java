@@ -1,6 +1,7 @@
 package io.seglog.security.store;
 
 import io.seglog.membership.Member;
+import io.seglog.metadata.register.ShardFlag;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessHead;
 import io.seglog.protocol.message.Empty;
@@ -24,6 +25,7 @@ final class PolicyPoller {
   private final PolicyPeers peers;
   private final PolicyLoader loader;
   private final PolicyRewriter rewriter;
+  private final ShardFlag usedFlag;
   private final Environment environment;
   private boolean started;
   private long pollCount;
@@ -32,10 +34,12 @@ final class PolicyPoller {
   private boolean checking;
   private boolean rewriting;
 
-  PolicyPoller(PolicyPeers peers, PolicyLoader loader, PolicyRewriter rewriter) {
+  PolicyPoller(
+      PolicyPeers peers, PolicyLoader loader, PolicyRewriter rewriter, ShardFlag usedFlag) {
     this.peers = peers;
     this.loader = loader;
     this.rewriter = rewriter;
+    this.usedFlag = usedFlag;
     environment = peers.rpc().getEnvironment();
   }
 
@@ -83,17 +87,40 @@ final class PolicyPoller {
   }
 
   private void handleCheck(Result<AccessHead> result, boolean isRoot) {
+    boolean isHeadLost = result.hasErrorCode(PolicyLoader.POLICY_LOST.getCode());
     if (isRoot && result.isSuccess() && rewriter.needsRewrite(result.getValue())) {
       startRewrite(done -> rewriter.rewriteCopy(result.getValue(), done));
-    } else if (isRoot && result.hasErrorCode(PolicyLoader.POLICY_LOST.getCode())) {
+    } else if (isRoot && isHeadLost) {
       startRewrite(done -> rewriter.repairRegisters(/* acceptsDataLoss= */ false, done));
     }
     if (result.isFailure() && !peers.policy().isLoaded()) {
       // A login needs no shard, also on a broker that starts during an outage.
-      peers.adoptNewestCopy(/* needsMajority= */ true, _ -> checking = false);
+      peers.adoptNewestCopy(
+          /* needsMajority= */ true,
+          survey -> {
+            if (survey == PolicyPeers.SurveyResult.UNUSED) {
+              assumeEmptyIfConfirmed(isHeadLost);
+            } else {
+              checking = false;
+            }
+          });
     } else {
       checking = false;
     }
+  }
+
+  /**
+   * A shard with a quorum is current even beside old disks. If only recovered shards answer and the
+   * head is lost, the operator has accepted the loss of every record of a change.
+   */
+  private void assumeEmptyIfConfirmed(boolean isHeadLost) {
+    usedFlag.readFlag(state -> {
+      checking = false;
+      if (!peers.isPolicyUsed()
+          && (state == ShardFlag.State.UNSET || (state == ShardFlag.State.UNKNOWN && isHeadLost))) {
+        peers.policy().assumeEmpty();
+      }
+    });
   }
 
   private void startRewrite(Consumer<Consumer<Result<Empty>>> rewrite) {

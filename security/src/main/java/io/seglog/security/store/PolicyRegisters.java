@@ -8,6 +8,7 @@ import com.google.protobuf.Parser;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.register.RegisterFunction.Change;
 import io.seglog.metadata.register.RegisterScan;
+import io.seglog.metadata.register.ShardFlag;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessHead;
@@ -32,12 +33,18 @@ import java.util.zip.CRC32C;
 record PolicyRegisters(RegisterClient client) {
   private static final int HEAD_NAMESPACE = 270;
   private static final int DOCUMENT_NAMESPACE = 271;
+  private static final int USED_FLAG_NAMESPACE = 272;
   private static final RegisterKey HEAD_KEY =
       RegisterKey.newBuilder().setNamespace(HEAD_NAMESPACE).setName("head").build();
   private static final long READ_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int MAX_CONCURRENT_OPERATIONS = 128;
   private static final int SCAN_PAGE_SIZE = 1000;
+
+  /** Returns the flag that is set before the first commit. */
+  ShardFlag createUsedFlag() {
+    return new ShardFlag(client, USED_FLAG_NAMESPACE);
+  }
 
   /** An absent head is the default instance, which describes the empty policy. */
   void readHead(Consumer<Result<AccessHead>> callback) {

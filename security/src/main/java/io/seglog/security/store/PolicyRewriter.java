@@ -51,7 +51,9 @@ record PolicyRewriter(PolicyRegisters registers, PolicyPeers peers, PolicyLoader
             head ->
                 peers.adoptNewestCopy(
                     /* needsMajority= */ !acceptsDataLoss,
-                    adopted -> {
+                    survey -> {
+                      boolean adopted =
+                          survey != PolicyPeers.SurveyResult.FAILED && peers.policy().isLoaded();
                       if (!acceptsDataLoss && adopted) {
                         rewriteCopy(head, callback);
                       } else if (!acceptsDataLoss) {
