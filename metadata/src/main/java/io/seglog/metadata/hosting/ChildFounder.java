@@ -1,6 +1,7 @@
 package io.seglog.metadata.hosting;
 
 import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.RetainedChild.FirstState;
 import io.seglog.metadata.hosting.bootstrap.ClusterPlans;
 import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.message.ShardInfo;
@@ -66,8 +67,8 @@ final class ChildFounder {
         .snapshotWorker()
         .execute(() -> {
           try {
-            RaftSnapshot snapshot = child.encodeSnapshot();
-            eventLoop.execute(() -> startChild(shardId, snapshot, predatesSplit));
+            FirstState state = child.encodeState();
+            eventLoop.execute(() -> startChild(shardId, state, predatesSplit));
           } catch (RuntimeException | AssertionError e) {
             LOG.error("The first snapshot of shard {} cannot be encoded", shardId, e);
             context.metrics().replicaFailureCount.increment();
@@ -76,7 +77,8 @@ final class ChildFounder {
         });
   }
 
-  private void startChild(int shardId, RaftSnapshot snapshot, boolean predatesSplit) {
+  private void startChild(int shardId, FirstState state, boolean predatesSplit) {
+    RaftSnapshot snapshot = state.snapshot();
     long foundingTerm = FoundingTerms.getFoundingTerm(snapshot.lastPosition().getTerm());
     replicas.discardOlderLog(shardId, foundingTerm);
     RaftStore store = replicas.getContext().store();
@@ -94,7 +96,7 @@ final class ChildFounder {
         RaftRecord.newBuilder().setHardState(founding.checkpoint().getHardState()).build(),
         () -> {});
     replicas
-        .replaceReplica(shardId, "a split replaced it", founding, () -> {})
+        .replaceReplica(shardId, "a split replaced it", founding, state.restorer(), () -> {})
         .updateNode(node -> {
           if (predatesSplit) {
             node.skipRecovery();

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.ShardMap;
+import io.seglog.metadata.hosting.ShardApplication.Restorer;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.Frames;
@@ -143,17 +144,25 @@ final class ReplicaTable implements RaftStore.Owner {
   void foundGeneration(int shardId, RaftSnapshot snapshot, Runnable onDurable) {
     // The request names this process, so no earlier one has acted in this generation.
     replaceReplica(
-            shardId, "a recovery replaced it", StoredState.createFounding(snapshot), onDurable)
+            shardId,
+            "a recovery replaced it",
+            StoredState.createFounding(snapshot),
+            /* restorer= */ null,
+            onDurable)
         .updateNode(RaftNode::skipRecovery);
   }
 
   ShardReplica<?> replaceReplica(
-      int shardId, String reason, StoredState founding, Runnable onDurable) {
+      int shardId,
+      String reason,
+      StoredState founding,
+      @Nullable Restorer restorer,
+      Runnable onDurable) {
     removeReplica(shardId, reason);
     tombstonesByShard.remove(shardId);
     context.store().writeSnapshot(shardId, founding.snapshot());
     context.store().writeRecord(shardId, founding.checkpoint(), onDurable);
-    return startReplica(shardId, founding);
+    return startReplica(shardId, founding, restorer);
   }
 
   /** Returns the term and vote of a shard, or null if this broker has had its log. */
@@ -365,7 +374,12 @@ final class ReplicaTable implements RaftStore.Owner {
   }
 
   private ShardReplica<?> startReplica(int shardId, StoredState stored) {
-    ShardReplica<?> replica = ShardReplica.start(shardId, stored, context, factory);
+    return startReplica(shardId, stored, /* restorer= */ null);
+  }
+
+  private ShardReplica<?> startReplica(
+      int shardId, StoredState stored, @Nullable Restorer restorer) {
+    ShardReplica<?> replica = ShardReplica.start(shardId, stored, restorer, context, factory);
     replicasByShard.put(shardId, replica);
     return replica;
   }

@@ -2,6 +2,8 @@ package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.seglog.metadata.hosting.ShardApplication.ChildState;
+import io.seglog.metadata.hosting.ShardApplication.Restorer;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.raft.Configuration;
@@ -18,8 +20,10 @@ import org.jspecify.annotations.Nullable;
  * has it, because a voter that installs one of them never applies the split.
  */
 final class RetainedChild {
+  record FirstState(RaftSnapshot snapshot, @Nullable Restorer restorer) {}
+
   private final SnapshotHeader header;
-  private @Nullable Supplier<List<ByteString>> encoder;
+  private @Nullable Supplier<ChildState> encoder;
   private volatile List<ByteString> chunks;
 
   /**
@@ -29,7 +33,7 @@ final class RetainedChild {
       LogPosition position,
       Configuration parentConfiguration,
       ShardInfo child,
-      Supplier<List<ByteString>> encoder) {
+      Supplier<ChildState> encoder) {
     this.encoder = encoder;
     chunks = List.of();
     header =
@@ -62,18 +66,21 @@ final class RetainedChild {
     return chunks.stream().mapToLong(ByteString::size).sum();
   }
 
-  /** The first call blocks. */
-  synchronized RaftSnapshot encodeSnapshot() {
+  /** The first call after a local split blocks, and is the only one that returns a restorer. */
+  synchronized FirstState encodeState() {
+    Restorer restorer = null;
     if (encoder != null) {
-      chunks = encoder.get();
+      ChildState state = encoder.get();
       encoder = null;
+      chunks = state.chunks();
+      restorer = state.restorer();
     }
-    return RaftSnapshot.fromHeader(header, chunks);
+    return new FirstState(RaftSnapshot.fromHeader(header, chunks), restorer);
   }
 
   /** Returns the child's header and chunks, followed by {@code parentChunks}. Blocks. */
   List<ByteString> prependTo(List<ByteString> parentChunks) {
-    RaftSnapshot snapshot = encodeSnapshot();
+    RaftSnapshot snapshot = encodeState().snapshot();
     return Stream.of(List.of(snapshot.toHeader().toByteString()), snapshot.chunks(), parentChunks)
         .flatMap(List::stream)
         .toList();

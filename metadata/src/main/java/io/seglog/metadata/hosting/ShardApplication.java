@@ -3,7 +3,6 @@ package io.seglog.metadata.hosting;
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -17,11 +16,8 @@ public interface ShardApplication<R> {
   interface Factory<R> {
     ShardApplication<R> createApplication(ShardGroup<R> group);
 
-    /**
-     * Runs on a worker. The result has the effect of {@link #restoreSnapshot} with {@code chunks},
-     * but leaves little work to the loop.
-     */
-    default Consumer<ShardApplication<R>> decodeSnapshot(int shardId, List<ByteString> chunks) {
+    /** Runs on a worker. */
+    default Restorer decodeSnapshot(int shardId, List<ByteString> chunks) {
       return application -> application.restoreSnapshot(chunks);
     }
 
@@ -30,6 +26,14 @@ public interface ShardApplication<R> {
       return Long.MAX_VALUE;
     }
   }
+
+  /** Has the effect of {@link #restoreSnapshot} once, but leaves little work to the loop. */
+  interface Restorer {
+    void restoreState(ShardApplication<?> application);
+  }
+
+  /** The first state of a child, as the chunks of its snapshot and as objects. */
+  record ChildState(List<ByteString> chunks, Restorer restorer) {}
 
   /** Applies a committed command deterministically. */
   R applyCommand(ByteString command);
@@ -45,9 +49,9 @@ public interface ShardApplication<R> {
 
   /**
    * Removes the state of {@code child}, whose interval {@link ShardGroup#getShardInfo} no longer
-   * includes. The result encodes the child's first snapshot, as that of {@link #captureSnapshot}.
+   * includes. The result runs once on a worker, as that of {@link #captureSnapshot}.
    */
-  Supplier<List<ByteString>> splitState(ShardInfo child);
+  Supplier<ChildState> splitState(ShardInfo child);
 
   /** Returns whether the state has outgrown one shard. */
   default boolean needsSplit() {

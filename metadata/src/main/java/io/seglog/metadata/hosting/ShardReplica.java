@@ -83,12 +83,17 @@ final class ShardReplica<R> implements ShardGroup<R> {
         new CoalescedTask(environment.eventLoop(), () -> runUnlessStopped(this::flushOutput));
   }
 
+  /** {@code restorer} has the state of the stored snapshot, or is null if that must be decoded. */
   static <R> ShardReplica<R> start(
       int shardId,
       StoredState stored,
+      ShardApplication.@Nullable Restorer restorer,
       HostingContext context,
       ShardApplication.Factory<R> factory) {
     var replica = new ShardReplica<>(shardId, stored, context, factory);
+    if (restorer != null) {
+      replica.snapshotDecoder.setDecodedState(stored.snapshot().lastPosition(), restorer);
+    }
     if (stored.snapshot().getLastIndex() > 0) {
       replica.runGuarded(() -> replica.restoreApplication(stored.snapshot()));
     }
@@ -335,7 +340,6 @@ final class ShardReplica<R> implements ShardGroup<R> {
 
   private void retainChild(RetainedChild child) {
     retainedChild = child;
-
     context
         .childFounder()
         .foundChild(child, node.hasRecoveredBefore(child.getPosition().getIndex()));

@@ -1,9 +1,9 @@
 package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
+import io.seglog.metadata.hosting.ShardApplication.Restorer;
 import io.seglog.protocol.message.raft.LogPosition;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes a received snapshot on the worker, while the replica keeps its previous state. */
@@ -14,10 +14,10 @@ final class SnapshotDecoder<R> {
   private final int shardId;
   private final HostingContext context;
   private final ShardApplication.Factory<R> factory;
-  private @Nullable Decoded<R> decoded;
+  private @Nullable Decoded decoded;
   private boolean decoding;
 
-  private record Decoded<R>(LogPosition position, Consumer<ShardApplication<R>> restorer) {}
+  private record Decoded(LogPosition position, Restorer restorer) {}
 
   SnapshotDecoder(int shardId, HostingContext context, ShardApplication.Factory<R> factory) {
     this.shardId = shardId;
@@ -46,7 +46,7 @@ final class SnapshotDecoder<R> {
     context
         .snapshotWorker()
         .execute(() -> {
-          var result = new Decoded<>(position, decodeChunks(chunks));
+          var result = new Decoded(position, decodeChunks(chunks));
           context
               .environment()
               .eventLoop()
@@ -60,13 +60,18 @@ final class SnapshotDecoder<R> {
 
   void restoreApplication(
       ShardApplication<R> application, LogPosition position, List<ByteString> chunks) {
-    Decoded<R> result = decoded;
+    Decoded result = decoded;
     decoded = null;
     if (result != null && result.position().equals(position)) {
-      result.restorer().accept(application);
+      result.restorer().restoreState(application);
     } else {
       application.restoreSnapshot(chunks);
     }
+  }
+
+  /** Supplies the state of the snapshot at {@code position}, which then needs no decoding. */
+  void setDecodedState(LogPosition position, Restorer restorer) {
+    decoded = new Decoded(position, restorer);
   }
 
   /** Releases the state of a transfer that has ended without an installation. */
@@ -74,7 +79,7 @@ final class SnapshotDecoder<R> {
     decoded = null;
   }
 
-  private Consumer<ShardApplication<R>> decodeChunks(List<ByteString> chunks) {
+  private Restorer decodeChunks(List<ByteString> chunks) {
     try {
       return factory.decodeSnapshot(shardId, chunks);
     } catch (RuntimeException | AssertionError e) {

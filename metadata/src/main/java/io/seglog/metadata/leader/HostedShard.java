@@ -11,6 +11,7 @@ import io.seglog.metadata.state.Reply;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
+import io.seglog.metadata.state.StateSplits;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
@@ -84,21 +85,28 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     replaceState(ShardSnapshots.decodeState(shardId, chunks));
   }
 
-  void replaceState(ShardState newState) {
+  static Restorer createRestorer(ShardState state) {
+    return application -> ((HostedShard) application).replaceState(state);
+  }
+
+  private void replaceState(ShardState newState) {
     stopLeading();
     state = newState;
     fence = new ChangeFence(context);
   }
 
   @Override
-  public Supplier<List<ByteString>> splitState(ShardInfo child) {
-    Supplier<List<ByteString>> encoder = ShardSnapshots.captureChild(state, child);
-    ShardInfo shard = group.getShardInfo();
-    state.retainInterval(
-        shard.getFirstHash(),
-        shard.getLastHash(),
-        leader == null ? ShardListener.NONE : leader.getListener());
-    return encoder;
+  public Supplier<ChildState> splitState(ShardInfo child) {
+    Supplier<ShardState> builder =
+        StateSplits.splitState(
+            state,
+            group.getShardInfo(),
+            child,
+            leader == null ? ShardListener.NONE : leader.getListener());
+    return () -> {
+      ShardState childState = builder.get();
+      return new ChildState(ShardSnapshots.encodeState(childState), createRestorer(childState));
+    };
   }
 
   @Override

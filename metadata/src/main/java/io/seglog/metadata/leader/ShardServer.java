@@ -31,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the broker's shard replicas, and dispatches shard requests to them. */
@@ -136,10 +135,8 @@ public final class ShardServer implements ShardApplication.Factory<List<Result<R
   }
 
   @Override
-  public Consumer<ShardApplication<List<Result<Reply>>>> decodeSnapshot(
-      int shardId, List<ByteString> chunks) {
-    ShardState state = ShardSnapshots.decodeState(shardId, chunks);
-    return application -> ((HostedShard) application).replaceState(state);
+  public ShardApplication.Restorer decodeSnapshot(int shardId, List<ByteString> chunks) {
+    return HostedShard.createRestorer(ShardSnapshots.decodeState(shardId, chunks));
   }
 
   @Override

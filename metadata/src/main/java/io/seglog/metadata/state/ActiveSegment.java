@@ -26,6 +26,18 @@ final class ActiveSegment {
     Arrays.setAll(incarnations, index -> replicas.get(index).getIncarnation());
   }
 
+  private ActiveSegment(StorageTable storages, ActiveSegment source) {
+    this.storages = storages;
+    openedAtMillis = source.openedAtMillis;
+    packedReplicas = source.packedReplicas;
+    incarnations = source.incarnations;
+    opensWithSoleFollower = source.opensWithSoleFollower;
+  }
+
+  ActiveSegment withStorages(StorageTable newStorages) {
+    return newStorages.equals(storages) ? this : new ActiveSegment(newStorages, this);
+  }
+
   long getLeaderIncarnation() {
     return incarnations[0];
   }

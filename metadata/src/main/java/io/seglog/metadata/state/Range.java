@@ -71,11 +71,12 @@ public final class Range {
   }
 
   /** Creates a copy that later changes of {@code source} do not affect. */
-  Range(Range source) {
+  Range(StorageTable storages, Range source) {
     this(source.epoch, source.leaderId);
     startOffset = source.startOffset;
-    activeSegment = source.activeSegment;
-    chain = source.chain == null ? null : new SegmentChain(source.chain);
+    activeSegment =
+        source.activeSegment == null ? null : source.activeSegment.withStorages(storages);
+    chain = source.chain == null ? null : new SegmentChain(storages, source.chain);
     producerState = source.producerState;
     producerStateExpiryMillis = source.producerStateExpiryMillis;
     compaction = source.compaction;

@@ -30,13 +30,13 @@ final class RangeList {
   }
 
   /** Creates a copy that later changes of {@code source} do not affect. */
-  RangeList(RangeList source) {
+  RangeList(StorageTable storages, RangeList source) {
     firstEpoch = source.firstEpoch;
     firstLeaderIds = source.firstLeaderIds;
     changedRanges = new Range[source.getCount()];
     for (int index = 0; index < changedRanges.length; index++) {
       Range range = source.changedRanges[index];
-      changedRanges[index] = range == null ? null : new Range(range);
+      changedRanges[index] = range == null ? null : new Range(storages, range);
     }
   }
 

@@ -70,8 +70,8 @@ final class SegmentChain {
   }
 
   /** Creates a copy that shares the pages, which never change. */
-  SegmentChain(SegmentChain source) {
-    storages = source.storages;
+  SegmentChain(StorageTable storages, SegmentChain source) {
+    this.storages = storages;
     pages = new ArrayList<>(source.pages);
     segmentCount = source.segmentCount;
     sizeBytes = source.sizeBytes;

@@ -4,16 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
-import io.seglog.membership.ShardIntervals;
-import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ChunkedOutputStream;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.RegisterEntry;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.GroupStateRecord;
-import io.seglog.protocol.message.shard.HashInterval;
-import io.seglog.protocol.message.shard.ResetMarkerRecord;
 import io.seglog.protocol.message.shard.ShardRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
 import java.io.IOException;
@@ -22,9 +17,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.function.UnaryOperator;
 
 /**
  * Encodes a {@link ShardState} as a stream of length-delimited records, cut into chunks without
@@ -50,11 +44,24 @@ public final class ShardSnapshots {
    * it has encoded.
    */
   public static Supplier<List<ByteString>> captureState(ShardState state) {
+    StorageTable storages = state.getTopics().getStorages();
+    Queue<Supplier<? extends MessageLite>> records =
+        listRecords(state, topic -> new Topic(storages, topic));
+    return () -> encodeRecords(records);
+  }
+
+  /** Encodes a state that does not change during this call. */
+  public static List<ByteString> encodeState(ShardState state) {
+    return encodeRecords(listRecords(state, topic -> topic));
+  }
+
+  private static Queue<Supplier<? extends MessageLite>> listRecords(
+      ShardState state, UnaryOperator<Topic> captureTopic) {
     var records = new ArrayDeque<Supplier<? extends MessageLite>>();
     Supplier<ShardRecord.Builder> header = state.captureHeader();
     records.add(() -> header.get().setVersion(VERSION).build());
     for (Topic topic : state.getTopics().listTopics()) {
-      records.add(new Topic(topic)::toRecord);
+      records.add(captureTopic.apply(topic)::toRecord);
     }
     for (GroupEntry entry : state.getOffsets().listEntries()) {
       GroupRecord record = entry.toRecord();
@@ -62,64 +69,7 @@ public final class ShardSnapshots {
     }
     state.getGroupStates().captureEntries().forEach(record -> records.add(() -> record));
     state.getRegisters().listEntries().forEach(entry -> records.add(() -> entry));
-    return () -> encodeRecords(records);
-  }
-
-  /**
-   * As {@link #captureState}, for the topics and groups of {@code child}. It gets a copy of
-   * whatever has no hash, such as the request histories, and no registers.
-   */
-  public static Supplier<List<ByteString>> captureChild(ShardState state, ShardInfo child) {
-    IntPredicate isMoved = nameHash -> ShardIntervals.ownsHash(child, nameHash);
-    List<Topic> topics =
-        state.getTopics().listTopics().stream()
-            .filter(topic -> isMoved.test(topic.getId().getNameHash()))
-            .map(Topic::new)
-            .toList();
-    // A cached TopicInfo names the parent.
-    topics.forEach(Topic::incrementVersion);
-    List<GroupRecord> groups =
-        state.getOffsets().listEntries().stream()
-            .filter(entry -> isMoved.test(Operations.getNameHash(entry.getAdvance().getKey())))
-            .map(GroupEntry::toRecord)
-            .toList();
-    List<GroupStateRecord> groupStates =
-        state.getGroupStates().captureEntries().stream()
-            .filter(record -> isMoved.test(Operations.getNameHash(record.getKey())))
-            .toList();
-    List<ResetMarkerRecord> markers =
-        state.getOffsets().getMarkers().listRecords().stream()
-            .filter(marker -> isMoved.test(Operations.getNameHash(marker.getKey())))
-            .toList();
-    Supplier<ShardRecord.Builder> parentHeader = state.captureHeader();
-    ShardRecord childFields =
-        ShardRecord.newBuilder()
-            .setVersion(VERSION)
-            .setTopicCount(topics.size())
-            .setGroupCount(groups.size())
-            .setGroupStateCount(groupStates.size())
-            .addAllResetMarkers(markers)
-            .setInterval(
-                HashInterval.newBuilder()
-                    .setFirstHash(child.getFirstHash())
-                    .setLastHash(child.getLastHash()))
-            .build();
-    var records = new ArrayDeque<Supplier<? extends MessageLite>>();
-    records.add(() ->
-        parentHeader
-            .get()
-            .clearTopicCount()
-            .clearGroupCount()
-            .clearGroupStateCount()
-            .clearResetMarkers()
-            .clearInterval()
-            .clearRegisters()
-            .mergeFrom(childFields)
-            .build());
-    topics.forEach(topic -> records.add(topic::toRecord));
-    Stream.concat(groups.stream(), groupStates.stream())
-        .forEach(record -> records.add(() -> record));
-    return () -> encodeRecords(records);
+    return records;
   }
 
   private static List<ByteString> encodeRecords(Queue<Supplier<? extends MessageLite>> records) {

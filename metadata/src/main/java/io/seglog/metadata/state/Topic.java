@@ -76,8 +76,11 @@ public final class Topic {
     ranges = new RangeList(storages, record.getFirstEpoch(), record.getRangesList());
   }
 
-  /** Creates a copy that later changes of {@code source} do not affect. */
-  Topic(Topic source) {
+  /**
+   * Creates a copy that later changes of {@code source} do not affect. {@code storages} must assign
+   * the same numbers as the table of {@code source}.
+   */
+  Topic(StorageTable storages, Topic source) {
     name = source.name;
     id = source.id;
     issuedAtMillis = source.issuedAtMillis;
@@ -89,7 +92,7 @@ public final class Topic {
     requestedKeys = source.requestedKeys;
     config = source.config;
     deleteRequestId = source.deleteRequestId;
-    ranges = new RangeList(source.ranges);
+    ranges = new RangeList(storages, source.ranges);
   }
 
   public String getName() {

@@ -176,7 +176,16 @@ public final class TopicTable {
   }
 
   Topic addTopic(TopicRecordOrBuilder record) {
-    var topic = new Topic(storages, record);
+    return addTopic(new Topic(storages, record));
+  }
+
+  /** Adds a copy of a topic of the parent shard, from whose header this table was created. */
+  void adoptTopic(Topic source) {
+    // A cached TopicInfo names the parent.
+    addTopic(new Topic(storages, source)).incrementVersion();
+  }
+
+  private Topic addTopic(Topic topic) {
     topicsByName.put(topic.getName(), topic);
     topicsById.put(topic.getId(), topic);
     rangeCount += topic.getRangeCount();

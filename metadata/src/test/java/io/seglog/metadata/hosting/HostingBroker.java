@@ -125,7 +125,7 @@ final class HostingBroker implements ShardApplication.Factory<Integer> {
   }
 
   @Override
-  public Consumer<ShardApplication<Integer>> decodeSnapshot(int shardId, List<ByteString> chunks) {
+  public ShardApplication.Restorer decodeSnapshot(int shardId, List<ByteString> chunks) {
     decodingThreadNames.add(cluster.simulator.getCurrentThreadName());
     return ShardApplication.Factory.super.decodeSnapshot(shardId, chunks);
   }

@@ -59,7 +59,7 @@ final class RecordingApplication implements ShardApplication<Integer> {
   }
 
   @Override
-  public Supplier<List<ByteString>> splitState(ShardInfo child) {
+  public Supplier<ChildState> splitState(ShardInfo child) {
     throw new UnsupportedOperationException("the commands have no hashes");
   }
 

@@ -11,21 +11,21 @@ import static io.seglog.metadata.TestOperations.buildSeal;
 import static io.seglog.metadata.TestOperations.buildSealAndOpen;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.seglog.membership.ShardIntervals;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CheckReplica;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.UpdateReplica;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -126,10 +126,26 @@ class StateSplitTest {
     assertThat(child.getRange(topicId.getRangeId(0)).getTopicFirstEpoch()).isGreaterThan(lastEpoch);
   }
 
+  @Test
+  void halvesNumberTheirNewReplicasIndependently() {
+    RangeId kept = createSealedRange(KEPT_NAME);
+    RangeId moved = createSealedRange(MOVED_NAME);
+    List<BrokerIdentity> childReplicas = TestShard.createReplicas(7, 8, 9);
+
+    splitState();
+    parent.rollRange(kept, buildSeal(20), TestShard.createReplicas(4, 5, 6));
+    child.rollRange(moved, buildSeal(20), childReplicas);
+    child.rollRange(moved, buildSeal(30), childReplicas);
+    child.restoreFromSnapshot();
+    parent.restoreFromSnapshot();
+
+    assertThat(child.listSegments(moved, ListSegments.newBuilder()).getSegmentsList())
+        .map(segment -> segment.getReplicas(0).getBrokerId())
+        .containsExactly(1, 1, 7, 7);
+  }
+
   private void splitState() {
-    Supplier<List<ByteString>> encoder = ShardSnapshots.captureChild(parent.state, CHILD);
-    parent.state.retainInterval(PARENT.getFirstHash(), PARENT.getLastHash(), parent);
-    child.state = ShardSnapshots.decodeState(CHILD.getShardId(), encoder.get());
+    child.state = StateSplits.splitState(parent.state, PARENT, CHILD, parent).get();
   }
 
   private RangeId createSealedRange(String name) {
