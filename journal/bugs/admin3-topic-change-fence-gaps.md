@@ -16,7 +16,7 @@ A timed-out trim to the end removed later records, also for Java.
 
 **Cause:** Kafka requests have no id or time, and echo nothing that the broker chooses. The fence also ignored what a broker does know: how long it has had a request, and that it was paused.
 
-**Fix:** A conflicting change more than 1.5 s after a request's arrival refuses it, for every client. `PauseDetector` dates the requests that are read in the 2 s after a pause
+**Fix:** A conflicting change more than 1.5 s after a request's arrival refuses it, for every client. `PauseBacklog` dates the requests that are read in the 2 s after a pause
 back to its start, and those trims are refused. That closes the first three cases for a paused broker.
 
 No fix exists for a delay in the network, or in a socket that backpressure leaves unread without a pause. In each row, the brokers receive the same bytes at the same times in both histories, and no close arrives.

@@ -12,7 +12,7 @@ right after the timeout. The resumed broker deleted the new topic and its acknow
 **Fix:** `ChangeOrigin.follows_pause` removes that tolerance. The broker sets it at each check and submission, because a pause can interrupt a call.
 The leader assumes it for a change that arrives 2 s after its check.
 
-**Failed attempts:** None. The start of a pause is known to within `PauseDetector.TICK_NANOS`. Counting that interval too would refuse
+**Failed attempts:** None. The start of a pause is known to within `PauseBacklog.TICK_NANOS`. Counting that interval too would refuse
 a change whose conflict precedes the pause, which `servesChangeWhoseConflictPrecedesPause` forbids.
 
 **Cost:** A request that follows a pause gets one retriable error for a conflict between 250 ms and 1.5 s into the pause.

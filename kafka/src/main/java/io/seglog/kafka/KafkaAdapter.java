@@ -22,7 +22,7 @@ import io.seglog.kafka.connection.FrameMemory;
 import io.seglog.kafka.connection.KafkaConnection;
 import io.seglog.kafka.connection.KafkaMetrics;
 import io.seglog.kafka.connection.KafkaSettings;
-import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.kafka.connection.PauseBacklog;
 import io.seglog.kafka.fetch.FetchHandler;
 import io.seglog.kafka.fetch.OffsetHandler;
 import io.seglog.kafka.group.GroupApis;
@@ -73,7 +73,7 @@ final class KafkaAdapter {
   private final ProducerDrain producerDrain;
   private final Environment environment;
   private final ClientLimiters clientLimiters;
-  private final PauseDetector pauseDetector;
+  private final PauseBacklog pauseBacklog;
   private final BooleanSupplier isolationCheck;
   private final Consumer<KafkaConnection> connectionInitializer;
 
@@ -85,11 +85,11 @@ final class KafkaAdapter {
       FailedSends failedSends,
       MemoryBudget smallProduceMemory,
       LocalAppender localAppender,
-      PauseDetector pauseDetector,
+      PauseBacklog pauseBacklog,
       IntFunction<LoopAppenders> appendersByLoop) {
-    this.pauseDetector = pauseDetector;
+    this.pauseBacklog = pauseBacklog;
     isolationCheck = broker::isIsolated;
-    var context = new AdapterContext(broker, localLoop, pauseDetector);
+    var context = new AdapterContext(broker, localLoop, pauseBacklog);
     memoryBytes = context.getSettings().getValue(KafkaSettings.MEMORY_BYTES);
     requestMemory = broker.requestMemory();
     this.smallProduceMemory = smallProduceMemory;
@@ -140,7 +140,7 @@ final class KafkaAdapter {
       ClientNetwork clientNetwork,
       @Nullable ByteBuf firstFrame,
       Runnable closeListener) {
-    pauseDetector.recordRun();
+    pauseBacklog.recordRun();
     var handler =
         new KafkaConnection(
             environment,

@@ -8,7 +8,7 @@ import io.seglog.kafka.cluster.BrokerServices;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.connection.FrameGate;
-import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.kafka.connection.PauseBacklog;
 import io.seglog.kafka.gateway.GatewayMethods;
 import io.seglog.kafka.group.ForwardedRequestHandler;
 import io.seglog.kafka.metadata.TopicCatalog;
@@ -57,7 +57,7 @@ public final class KafkaListener {
   private final @Nullable LocalAppender[] localAppenders;
 
   /** Element i is confined to data loop i. A pause may precede the creation of its adapter. */
-  private final @Nullable PauseDetector[] pauseDetectors;
+  private final @Nullable PauseBacklog[] pauseBacklogs;
 
   private final List<Cancellable> sockets = new ArrayList<>();
   private int nextLoopIndex;
@@ -72,12 +72,12 @@ public final class KafkaListener {
     failedSends = new FailedSends(memory);
     adapters = new KafkaAdapter[broker.dataLoops().size()];
     localAppenders = new LocalAppender[adapters.length];
-    pauseDetectors = new PauseDetector[adapters.length];
+    pauseBacklogs = new PauseBacklog[adapters.length];
     for (RangeServices loop : broker.dataLoops()) {
       loop.getEventLoop()
           .execute(() -> {
-            pauseDetectors[loop.context().loopIndex()] =
-                new PauseDetector(loop.context().environment());
+            pauseBacklogs[loop.context().loopIndex()] =
+                new PauseBacklog(loop.context().environment());
             var localAppender = new LocalAppender(loop);
             localAppenders[loop.context().loopIndex()] = localAppender;
             localAppender.registerReceiver();
@@ -272,7 +272,7 @@ public final class KafkaListener {
               failedSends,
               smallProduceMemory,
               requireNonNull(localAppenders[loopIndex]),
-              requireNonNull(pauseDetectors[loopIndex]),
+              requireNonNull(pauseBacklogs[loopIndex]),
               ownerIndex -> getAdapter(ownerIndex).getAppenders());
       adapters[loopIndex] = adapter;
     }

@@ -38,6 +38,7 @@ record CoordinatorContext(
     MemoryAccount memory,
     CommitOrderCache commitOrders,
     AtomicLong brokerChangeNanos,
+    CoordinatorUptime uptime,
     GroupShards groupShards,
     LongAdder committedOffsetCount,
     LongAdder refusedCommitCount,
@@ -80,6 +81,7 @@ record CoordinatorContext(
         memory,
         new CommitOrderCache(shards.environment(), memory.getLimitBytes() / 16),
         brokerChangeNanos,
+        new CoordinatorUptime(shards.environment()),
         groupShards,
         metrics.registerCounter(
             "group_committed_offsets", "Range offsets in acknowledged commits."),

@@ -61,7 +61,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private final InstanceIdValidator instanceIdValidator;
   private final GroupPersistence persistence;
   private final GroupWriter writer;
-  private final PauseDetector pauseDetector;
+  private final long startNanos;
   private final Cancellable tickTimer;
   private final CoalescedTask activityCheck;
 
@@ -86,7 +86,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     persistence = new GroupPersistence(context, this, records, header, stored.getClaimEpoch());
     writer = stored.createWriter(persistence);
     memory = context.memory().openChild(BASE_SIZE_BYTES);
-    pauseDetector = new PauseDetector(context);
+    startNanos = context.uptime().addGroup();
     stateMachine =
         new GroupStateMachine(
             name, factory, context.getEventLoop(), this, header.getStateMachine());
@@ -119,7 +119,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   @Override
   public long getAvailableNanos() {
     return Math.min(
-        context.locator().isolation().getConnectedNanos(), pauseDetector.getRunningNanos());
+        context.locator().isolation().getConnectedNanos(),
+        context.uptime().getRunningNanos(startNanos));
   }
 
   @Override
@@ -279,7 +280,7 @@ public final class HostedGroup implements GroupStateMachine.Owner {
       isDiscarded = true;
       table.removeGroup(name);
       tickTimer.cancel();
-      pauseDetector.close();
+      context.uptime().removeGroup();
       writer.close();
       memory.close();
       stateMachine.close();

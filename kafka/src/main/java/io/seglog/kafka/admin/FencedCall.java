@@ -2,7 +2,7 @@ package io.seglog.kafka.admin;
 
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.connection.KafkaCall;
-import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.kafka.connection.PauseBacklog;
 import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.Operations;
@@ -72,12 +72,11 @@ final class FencedCall {
     session =
         call.getConnection()
             .getState(ChangeSession.class, connection -> new ChangeSession(context, connection));
-    OptionalLong pauseStartNanos =
-        context.pauseDetector().findPauseStartNanos(call.getConnection());
+    OptionalLong pauseStartNanos = context.pauseBacklog().findPauseStartNanos(call.getConnection());
     long arrivalNanos = pauseStartNanos.orElse(context.getNanoTime());
     notBeforeNanos = Math.min(call.getConnection().getNotBeforeNanos(), arrivalNanos);
     followsPause = pauseStartNanos.isPresent();
-    long idleEndNanos = arrivalNanos + (followsPause ? PauseDetector.TICK_NANOS : 0);
+    long idleEndNanos = arrivalNanos + (followsPause ? PauseBacklog.TICK_NANOS : 0);
     // A client that retries does not show a refusal, so it can also be fenced in the network.
     idleNanos = session.isRetryingClient() ? 0 : idleEndNanos - notBeforeNanos;
   }
@@ -140,7 +139,7 @@ final class FencedCall {
   /** A pause may also begin after this call has started. */
   private boolean isAfterPause() {
     return followsPause
-        || context.pauseDetector().findPauseStartNanos(call.getConnection()).isPresent();
+        || context.pauseBacklog().findPauseStartNanos(call.getConnection()).isPresent();
   }
 
   private ChangeOrigin addPauseFlag(ChangeOrigin origin) {

@@ -2,7 +2,7 @@ package io.seglog.kafka.cluster;
 
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaSettings;
-import io.seglog.kafka.connection.PauseDetector;
+import io.seglog.kafka.connection.PauseBacklog;
 import io.seglog.kafka.gateway.GatewaySelector;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** The broker as seen from {@code localLoop}, the data loop on which a handler runs. */
 public record AdapterContext(
-    BrokerServices broker, RangeServices localLoop, PauseDetector pauseDetector) {
+    BrokerServices broker, RangeServices localLoop, PauseBacklog pauseBacklog) {
   public Environment getEnvironment() {
     return localLoop.context().environment();
   }

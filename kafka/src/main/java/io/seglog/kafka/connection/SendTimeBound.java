@@ -117,8 +117,7 @@ public final class SendTimeBound {
   /** Returns since when backpressure may have left requests unread without interruption. */
   OptionalLong findBackpressureStartNanos() {
     return isReadingPaused
-            || environment.clock().getNanoTime() - readStateChangeNanos
-                < PauseDetector.BACKLOG_NANOS
+            || environment.clock().getNanoTime() - readStateChangeNanos < PauseBacklog.BACKLOG_NANOS
         ? backpressureStartNanos
         : OptionalLong.empty();
   }

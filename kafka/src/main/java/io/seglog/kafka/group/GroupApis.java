@@ -226,7 +226,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             && !commit.data().memberId().isEmpty()
         ? startNanos
         : Math.min(
-            startNanos, context.pauseDetector().findPauseStartNanos(connection).orElse(startNanos));
+            startNanos, context.pauseBacklog().findPauseStartNanos(connection).orElse(startNanos));
   }
 
   private Runnable createCloser(KafkaCall<?> call) {

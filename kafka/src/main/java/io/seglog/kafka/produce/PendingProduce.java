@@ -214,8 +214,7 @@ final class PendingProduce {
   }
 
   private boolean mayHaveExpiredInPause() {
-    OptionalLong pauseStartNanos =
-        context.pauseDetector().findPauseStartNanos(call.getConnection());
+    OptionalLong pauseStartNanos = context.pauseBacklog().findPauseStartNanos(call.getConnection());
     return pauseStartNanos.isPresent()
         && startNanos - pauseStartNanos.getAsLong()
             >= TimeUnit.MILLISECONDS.toNanos(call.getRequest().timeout());

@@ -1,6 +1,7 @@
 package io.seglog.metadata.hosting;
 
 import io.seglog.protocol.message.raft.MemberId;
+import io.seglog.runtime.loop.PauseDetector;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -19,12 +20,10 @@ final class OutageWitness {
   private final Set<Integer> stoppedBrokerIds = new HashSet<>();
   private final Map<Integer, Long> lastLeaderNanosByShard = new HashMap<>();
   private final Set<Integer> witnessedShardIds = new HashSet<>();
-  private long lastTickNanos;
-  private long pauseEndNanos;
+  private final PauseDetector pauseDetector;
 
   OutageWitness(long nowNanos) {
-    lastTickNanos = nowNanos;
-    pauseEndNanos = nowNanos;
+    pauseDetector = new PauseDetector(MAX_DELAY_NANOS, nowNanos);
   }
 
   boolean hasSeenQuorumEnd(int shardId) {
@@ -41,14 +40,11 @@ final class OutageWitness {
 
   /** Call it at each tick for each replica. */
   void observeReplica(int shardId, boolean hasLeader, List<MemberId> voters, long nowNanos) {
-    if (nowNanos - lastTickNanos > MAX_DELAY_NANOS) {
-      pauseEndNanos = nowNanos;
-    }
-    lastTickNanos = nowNanos;
+    pauseDetector.recordRun(nowNanos);
     if (hasLeader) {
       witnessedShardIds.remove(shardId);
       // The leader's messages may have waited in a buffer during the pause.
-      if (nowNanos - pauseEndNanos > 2 * MAX_DELAY_NANOS) {
+      if (nowNanos - pauseDetector.getPauseEndNanos() > 2 * MAX_DELAY_NANOS) {
         lastLeaderNanosByShard.put(shardId, nowNanos);
       }
       return;

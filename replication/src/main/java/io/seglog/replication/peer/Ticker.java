@@ -3,6 +3,7 @@ package io.seglog.replication.peer;
 import io.seglog.protocol.Segments;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.loop.PauseDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -24,16 +25,18 @@ public final class Ticker {
   private final EventLoop eventLoop;
   private final Clock clock;
   private final List<Task> tasks = new ArrayList<>();
+  private final PauseDetector pauseDetector;
   private boolean scheduled;
   private long tick;
-  private long scheduledAtNanos;
-  private long resumedAtNanos;
   private long tickDurationNanos;
 
   Ticker(EventLoop eventLoop, Clock clock) {
     this.eventLoop = eventLoop;
     this.clock = clock;
-    resumedAtNanos = clock.getNanoTime() - Segments.READ_LEASE_NANOS;
+    long nowNanos = clock.getNanoTime();
+    pauseDetector =
+        new PauseDetector(
+            Segments.READ_LEASE_NANOS, nowNanos, nowNanos - Segments.READ_LEASE_NANOS);
   }
 
   static long convertToTicks(long durationNanos) {
@@ -52,7 +55,7 @@ public final class Ticker {
   public void requestTick() {
     if (!scheduled) {
       scheduled = true;
-      scheduledAtNanos = clock.getNanoTime();
+      pauseDetector.recordTimerStart(clock.getNanoTime());
       eventLoop.scheduleTick(TICK_NANOS, this::runTasks);
     }
   }
@@ -81,19 +84,14 @@ public final class Ticker {
    */
   public boolean hasRecentPause() {
     long nowNanos = clock.getNanoTime();
-    return isTickOverdue(nowNanos) || nowNanos - resumedAtNanos < Segments.READ_LEASE_NANOS;
-  }
-
-  private boolean isTickOverdue(long nowNanos) {
-    return scheduled && nowNanos - scheduledAtNanos > Segments.READ_LEASE_NANOS;
+    return (scheduled && pauseDetector.isRunOverdue(nowNanos))
+        || nowNanos - pauseDetector.getPauseEndNanos() < Segments.READ_LEASE_NANOS;
   }
 
   private void runTasks() {
     long nowNanos = clock.getNanoTime();
-    if (isTickOverdue(nowNanos)) {
-      resumedAtNanos = nowNanos;
-    }
-    tickDurationNanos = nowNanos - scheduledAtNanos;
+    tickDurationNanos = nowNanos - pauseDetector.getLastRunNanos();
+    pauseDetector.recordRun(nowNanos);
     scheduled = false;
     tick++;
     boolean needed = false;

@@ -2,15 +2,17 @@ package io.seglog.kafka.connection;
 
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.loop.PauseDetector;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
- * Detects the pauses of one event loop. The kernel accepts connections and requests during a pause,
- * so a request that the loop reads right after it may belong to a call that has timed out.
+ * Identifies the requests that may have waited through a pause of one event loop. The kernel
+ * accepts connections and requests during a pause, so one that the loop reads right after it may
+ * belong to a call that has timed out.
  */
-public final class PauseDetector {
+public final class PauseBacklog {
   /** The reported start of a pause precedes the real one by up to this much. */
   public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -20,26 +22,27 @@ public final class PauseDetector {
   static final long BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Clock clock;
-  private long lastRunNanos;
+  private final PauseDetector detector;
   private long pauseStartNanos;
-  private long pauseEndNanos;
 
   /** Call this on the loop of {@code environment}. */
-  public PauseDetector(Environment environment) {
+  public PauseBacklog(Environment environment) {
     clock = environment.clock();
-    lastRunNanos = clock.getNanoTime();
-    pauseEndNanos = lastRunNanos - BACKLOG_NANOS;
+    long nowNanos = clock.getNanoTime();
+    detector = new PauseDetector(MIN_PAUSE_NANOS, nowNanos, nowNanos - BACKLOG_NANOS);
     environment.eventLoop().scheduleRepeating(TICK_NANOS, this::recordRun);
   }
 
   /** Returns the start of the pause through which the current request may have waited unread. */
   public OptionalLong findPauseStartNanos(KafkaConnection connection) {
     recordRun();
+    long pauseEndNanos = detector.getPauseEndNanos();
     // A client waits for the response to ApiVersions before it sends another request.
     boolean isSentAfterPause =
         connection.hasUsedApi(ApiKeys.API_VERSIONS)
             && connection.getStartNanos() - pauseEndNanos >= 0;
-    long unreadSinceNanos = connection.findBackpressureStartNanos().orElse(lastRunNanos);
+    long unreadSinceNanos =
+        connection.findBackpressureStartNanos().orElse(detector.getLastRunNanos());
     if (isSentAfterPause || unreadSinceNanos - pauseEndNanos >= BACKLOG_NANOS) {
       return OptionalLong.empty();
     }
@@ -52,17 +55,10 @@ public final class PauseDetector {
 
   /** Call this before a connection starts, so that a pause that it follows ends before it. */
   public void recordRun() {
-    long nowNanos = clock.getNanoTime();
-    if (nowNanos - lastRunNanos > MIN_PAUSE_NANOS) {
-      if (!isReadingBacklog()) {
-        pauseStartNanos = lastRunNanos;
-      }
-      pauseEndNanos = nowNanos;
+    long previousRunNanos = detector.getLastRunNanos();
+    boolean wasReadingBacklog = previousRunNanos - detector.getPauseEndNanos() < BACKLOG_NANOS;
+    if (detector.recordRun(clock.getNanoTime()) && !wasReadingBacklog) {
+      pauseStartNanos = previousRunNanos;
     }
-    lastRunNanos = nowNanos;
-  }
-
-  private boolean isReadingBacklog() {
-    return lastRunNanos - pauseEndNanos < BACKLOG_NANOS;
   }
 }
