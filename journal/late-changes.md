@@ -20,7 +20,7 @@ A broker that paused after the ping also went on unchecked.
 | Read the leader's clock, ask the client for the call's remaining time, and let the leader check both | Chosen. |
 
 `SenderCheck` owns the confirmation. `RpcNode` applies it to every client request whose type is not listed as exempt, so a new method is covered by default.
-`ConfirmingService` applies it to every metadata write, and `ChangeFence` compares. It orders changes by their clock readings, not by their arrival, so pipelined changes do not conflict.
+`ConfirmingService` applies it to every metadata write, and `LateChangeGuard` compares. It orders changes by their clock readings, not by their arrival, so pipelined changes do not conflict.
 `SenderConfirmation`, the trim's own wrapper and the client's disconnect after a timed-out broker command are deleted.
 
 Each part was disabled in turn. Failures of the 14 cases of `LateNativeChangeTest`:
@@ -73,7 +73,7 @@ A Kafka client answers no ping, so only its kernel can show that the path was do
 An idle connection costs one probe every 2 s, and every connection one system call every 3 to 5 s.
 
 What remains needs a delay that the broker's TCP does not see, or sees too briefly: an outage below 5 s, a proxy that holds the bytes, a path that drops data but passes probes,
-a broker's pause of at most 1.5 s, or a system other than Linux. For those cases `FencedCall`, `SendTimeBound` and the Kafka rules of `ChangeFence` still stop some copies, so none of them became redundant.
+a broker's pause of at most 1.5 s, or a system other than Linux. For those cases `LateChangeCheck`, `SendTimeBound` and the Kafka rules of `LateChangeGuard` still stop some copies, so none of them became redundant.
 
 ## Offsets of a deleted topic
 

@@ -16,4 +16,4 @@ For 2 s after its check, a change is refused only for a known repetition, and a 
 
 **Cost:** A set of the proposed changes in each leader.
 
-**Test:** `ChangeFenceInvariantTest.reportsSuccessOfDeleteWhoseTopicIsRecreatedBeforeResend`, `ChangeFenceInvariantTest.appliesNoPartOfAlterBeforeClosingConnection` failed without the fix. The original reproduction now passes, with 0 of 200 rounds.
+**Test:** `LateChangeInvariantTest.reportsSuccessOfDeleteWhoseTopicIsRecreatedBeforeResend`, `LateChangeInvariantTest.appliesNoPartOfAlterBeforeClosingConnection` failed without the fix. The original reproduction now passes, with 0 of 200 rounds.

@@ -14,4 +14,4 @@
 
 **Cost:** After an election or 4,096 other requests, an older connection can get one retriable refusal: for a trim, or if a conflicting change is known or forgotten. Java applications do not see it.
 
-**Test:** `ChangeFenceInvariantTest.refusesCopyOfForgottenTrim`, `ChangeFenceInvariantTest.refusesCopyOfFailedDeleteAfterChangeOfShardLeader`, `ChangeFenceInvariantTest.refusesCopyAfterRestartOfShardReplicas` failed without the fix. The original reproduction now passes.
+**Test:** `LateChangeInvariantTest.refusesCopyOfForgottenTrim`, `LateChangeInvariantTest.refusesCopyOfFailedDeleteAfterChangeOfShardLeader`, `LateChangeInvariantTest.refusesCopyAfterRestartOfShardReplicas` failed without the fix. The original reproduction now passes.

@@ -15,4 +15,4 @@ A refusal waits 100 ms, so that the rest of a backlog arrives first.
 
 **Cost:** 100 ms for each refused request. Requests that the network delivers further apart remain a [gap](admin3-topic-change-fence-gaps.md).
 
-**Test:** `ChangeFenceInvariantTest.refusesPipelinedCopies` failed without the fix. The original reproduction now passes.
+**Test:** `LateChangeInvariantTest.refusesPipelinedCopies` failed without the fix. The original reproduction now passes.

@@ -14,4 +14,4 @@
 
 **Cost:** Up to 4,096 more entries in each shard replica.
 
-**Test:** `ChangeFenceInvariantTest.refusesCopiesOnSeveralConnections` failed without the fix. The original reproduction now passes.
+**Test:** `LateChangeInvariantTest.refusesCopiesOnSeveralConnections` failed without the fix. The original reproduction now passes.

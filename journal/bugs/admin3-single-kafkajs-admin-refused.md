@@ -14,4 +14,4 @@
 
 **Cost:** A refused KafkaJS trim still costs one automatic retry. See also the [remaining gaps](admin3-topic-change-fence-gaps.md).
 
-**Test:** `ChangeFenceInvariantTest.servesClientThatChangesControllerWithEachMetadataResponse` failed without the fix. The original reproduction now passes, with 0 failures.
+**Test:** `LateChangeInvariantTest.servesClientThatChangesControllerWithEachMetadataResponse` failed without the fix. The original reproduction now passes, with 0 failures.

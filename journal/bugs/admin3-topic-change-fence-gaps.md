@@ -37,5 +37,5 @@ Closing idle connections bounds their age, but fails the request that crosses th
 
 **Cost:** A timer on each data loop. In the 2 s after a pause of 1.5 s, a trim, or a change of a topic that was changed during the pause, gets a retriable error.
 
-**Test:** `PausedBrokerBacklogTest` failed without the fix, and the three real deletes are now refused. Expected to fail in `ChangeFenceInvariantTest`: `refusesCopyOnConnectionThatIsAcceptedLate`, `refusesTimedOutRequestThatWasNeverRepeated`,
+**Test:** `PausedBrokerBacklogTest` failed without the fix, and the three real deletes are now refused. Expected to fail in `LateChangeInvariantTest`: `refusesCopyOnConnectionThatIsAcceptedLate`, `refusesTimedOutRequestThatWasNeverRepeated`,
 `refusesPipelinedCopyThatArrivesAfterPreviousResponse` and `servesRequestThatAnotherClientWithSameIdHasSent`.

@@ -18,4 +18,4 @@ Rejected on paper: one controller for all librdkafka clients. A client that asks
 **Cost:** 100 ms for such a listing. A copy that the network delivers more than 100 ms after a late Metadata request is now part of the [third gap](admin3-topic-change-fence-gaps.md).
 One refusal remains possible on a connection that also produces or fetches, or that has changed no topic and lists only named ones.
 
-**Test:** `ChangeFenceInvariantTest.servesLibrdkafkaClientThatChangesControllerWithEachListing` failed without the fix. On real processes, librdkafka 2.0.2 now has no failure.
+**Test:** `LateChangeInvariantTest.servesLibrdkafkaClientThatChangesControllerWithEachListing` failed without the fix. On real processes, librdkafka 2.0.2 now has no failure.

@@ -7,7 +7,7 @@
 **Symptom:** A librdkafka deletion with a 1 s timeout waited in a broker that was paused for 10 s. Another client deleted and recreated the topic
 right after the timeout. The resumed broker deleted the new topic and its acknowledged record.
 
-**Cause:** `ChangeFence` ignored a conflict in the 1.5 s after a request's arrival. That keeps a busy topic from starving new requests, but it also applied to a request that had waited through a pause.
+**Cause:** `LateChangeGuard` ignored a conflict in the 1.5 s after a request's arrival. That keeps a busy topic from starving new requests, but it also applied to a request that had waited through a pause.
 
 **Fix:** `ChangeOrigin.follows_pause` removes that tolerance. The broker sets it at each check and submission, because a pause can interrupt a call.
 The leader assumes it for a change that arrives 2 s after its check.

@@ -71,70 +71,51 @@ public record AppendOptions(
   }
 
   public AppendOptions withSegmentWait(boolean awaits) {
-    return new AppendOptions(
-        writerKey,
-        isClientInLocalDatacenter,
-        awaits,
-        order,
-        gapPolicy,
-        recordCheck,
-        verdict,
-        transactionMode,
-        sender);
+    return copyOptions(awaits, order, gapPolicy, recordCheck, verdict, transactionMode);
   }
 
   public AppendOptions withOrder(BatchOrder newOrder, GapPolicy newGapPolicy) {
-    return new AppendOptions(
-        writerKey,
-        isClientInLocalDatacenter,
-        awaitsSegment,
-        newOrder,
-        newGapPolicy,
-        recordCheck,
-        verdict,
-        transactionMode,
-        sender);
+    return copyOptions(
+        awaitsSegment, newOrder, newGapPolicy, recordCheck, verdict, transactionMode);
   }
 
   public AppendOptions withRecordCheck(RecordCheck check) {
-    return new AppendOptions(
-        writerKey,
-        isClientInLocalDatacenter,
-        awaitsSegment,
-        order,
-        gapPolicy,
-        check,
-        verdict,
-        transactionMode,
-        sender);
+    return copyOptions(awaitsSegment, order, gapPolicy, check, verdict, transactionMode);
   }
 
   public AppendOptions withTransactionMode(TransactionMode mode) {
     return mode == transactionMode
         ? this
-        : new AppendOptions(
-            writerKey,
-            isClientInLocalDatacenter,
-            awaitsSegment,
-            order,
-            gapPolicy,
-            recordCheck,
-            verdict,
-            mode,
-            sender);
+        : copyOptions(awaitsSegment, order, gapPolicy, recordCheck, verdict, mode);
   }
 
   /** An append with a verdict precedes those that wait for a segment, which arrived after it. */
   public AppendOptions withVerdict(long newestOffset, boolean isNewBatch) {
-    return new AppendOptions(
-        writerKey,
-        isClientInLocalDatacenter,
+    return copyOptions(
         awaitsSegment,
         order,
         gapPolicy,
         recordCheck,
         new Verdict(newestOffset, isNewBatch),
-        transactionMode,
+        transactionMode);
+  }
+
+  private AppendOptions copyOptions(
+      boolean awaits,
+      BatchOrder newOrder,
+      GapPolicy newGapPolicy,
+      RecordCheck check,
+      @Nullable Verdict newVerdict,
+      TransactionMode mode) {
+    return new AppendOptions(
+        writerKey,
+        isClientInLocalDatacenter,
+        awaits,
+        newOrder,
+        newGapPolicy,
+        check,
+        newVerdict,
+        mode,
         sender);
   }
 }

@@ -73,12 +73,12 @@ public record AdminOperations(
    * Returns a handler that passes a request to {@code handler} unless it may be a late copy,
    * together with the instance that must execute its changes.
    */
-  <R extends AbstractRequest> Consumer<KafkaCall<R>> fenceHandler(
+  <R extends AbstractRequest> Consumer<KafkaCall<R>> guardHandler(
       BiConsumer<AdminOperations, KafkaCall<R>> handler) {
     return call -> {
       TopicChanges request = TopicChanges.fromRequest(call.getRequest().data());
       List<String> topicNames =
-          request.changes().stream().map(FencedCall.Change::topicName).toList();
+          request.changes().stream().map(LateChangeCheck.Change::topicName).toList();
       var routing = new MinorityRouting(context);
       // A trim goes to the range's leader, and a config change to any broker.
       boolean isRedirected =
@@ -90,16 +90,16 @@ public record AdminOperations(
       if (isRedirected) {
         return;
       }
-      var fencedCall = new FencedCall(context, call, request.kind());
-      TopicAdmin fencedAdmin =
-          admin.wrapMetadata((metadata, _) -> fencedCall.wrapMetadata(metadata));
-      fencedCall.admitChanges(
+      var lateChangeCheck = new LateChangeCheck(context, call, request.kind());
+      TopicAdmin guardedAdmin =
+          admin.wrapMetadata((metadata, _) -> lateChangeCheck.wrapMetadata(metadata));
+      lateChangeCheck.admitChanges(
           request.changes(),
           request.options().getTimeoutNanos(),
           () ->
               handler.accept(
                   new AdminOperations(
-                      context, directory, fencedAdmin, call.getConnection().getAuthorizer()),
+                      context, directory, guardedAdmin, call.getConnection().getAuthorizer()),
                   call));
     };
   }

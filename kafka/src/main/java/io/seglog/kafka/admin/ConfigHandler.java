@@ -61,12 +61,13 @@ public record ConfigHandler(AdminOperations operations) {
         ApiKeys.INCREMENTAL_ALTER_CONFIGS,
         1,
         IncrementalAlterConfigsRequest.class,
-        operations.fenceHandler((fenced, call) -> new ConfigHandler(fenced).updateConfigs(call)));
+        operations.guardHandler((guarded, call) -> new ConfigHandler(guarded).updateConfigs(call)));
     registry.registerApi(
         ApiKeys.ALTER_CONFIGS,
         2,
         AlterConfigsRequest.class,
-        operations.fenceHandler((fenced, call) -> new ConfigHandler(fenced).replaceConfigs(call)));
+        operations.guardHandler(
+            (guarded, call) -> new ConfigHandler(guarded).replaceConfigs(call)));
   }
 
   static ConfigEntry createEntry(String key, @Nullable String value) {

@@ -44,12 +44,14 @@ public record DeletionHandler(AdminOperations operations) {
         ApiKeys.DELETE_TOPICS,
         6,
         DeleteTopicsRequest.class,
-        operations.fenceHandler((fenced, call) -> new DeletionHandler(fenced).deleteTopics(call)));
+        operations.guardHandler(
+            (guarded, call) -> new DeletionHandler(guarded).deleteTopics(call)));
     registry.registerApi(
         ApiKeys.DELETE_RECORDS,
         2,
         DeleteRecordsRequest.class,
-        operations.fenceHandler((fenced, call) -> new DeletionHandler(fenced).deleteRecords(call)));
+        operations.guardHandler(
+            (guarded, call) -> new DeletionHandler(guarded).deleteRecords(call)));
   }
 
   private void deleteTopics(KafkaCall<DeleteTopicsRequest> call) {

@@ -1,7 +1,7 @@
 package io.seglog.kafka.admin;
 
 import io.seglog.kafka.admin.AdminOperations.Options;
-import io.seglog.kafka.admin.FencedCall.Change;
+import io.seglog.kafka.admin.LateChangeCheck.Change;
 import io.seglog.protocol.message.ChangeOrigin.Kind;
 import java.util.Collection;
 import java.util.List;

@@ -56,12 +56,13 @@ public record TopicCreator(AdminOperations operations) {
         ApiKeys.CREATE_TOPICS,
         7,
         CreateTopicsRequest.class,
-        operations.fenceHandler((fenced, call) -> new TopicCreator(fenced).createTopics(call)));
+        operations.guardHandler((guarded, call) -> new TopicCreator(guarded).createTopics(call)));
     registry.registerApi(
         ApiKeys.CREATE_PARTITIONS,
         3,
         CreatePartitionsRequest.class,
-        operations.fenceHandler((fenced, call) -> new TopicCreator(fenced).createPartitions(call)));
+        operations.guardHandler(
+            (guarded, call) -> new TopicCreator(guarded).createPartitions(call)));
   }
 
   /** Tries to create a topic with the default settings, and logs the outcome. */

@@ -37,7 +37,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   private final Consumer<HostedShard> closeListener;
   private final RecentConfigChanges configChanges;
   private ShardState state;
-  private ChangeFence fence;
+  private LateChangeGuard lateChangeGuard;
   private @Nullable ShardLeader leader;
 
   HostedShard(
@@ -49,7 +49,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     this.closeListener = closeListener;
     configChanges = new RecentConfigChanges(context.rpc().getEnvironment().clock());
     state = new ShardState(group.getShardInfo().getShardId());
-    fence = new ChangeFence(context);
+    lateChangeGuard = new LateChangeGuard(context);
   }
 
   @Override
@@ -62,7 +62,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
       for (int index = 0; index < results.size(); index++) {
         configChanges.recordOperation(
             batch.getCommands(index).getOperation(), results.get(index).isSuccess());
-        fence.recordOperation(
+        lateChangeGuard.recordOperation(
             batch.getCommands(index).getOperation(), results.get(index).isSuccess());
       }
       return results;
@@ -92,7 +92,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   private void replaceState(ShardState newState) {
     stopLeading();
     state = newState;
-    fence = new ChangeFence(context);
+    lateChangeGuard = new LateChangeGuard(context);
   }
 
   @Override
@@ -122,7 +122,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   public void onLeadershipChange(boolean isLeader) {
     stopLeading();
     if (isLeader) {
-      leader = new ShardLeader(context, group, state, fence);
+      leader = new ShardLeader(context, group, state, lateChangeGuard);
       configChanges.repeatNotices(state.getTopics(), leader.getListener());
     }
   }
@@ -165,7 +165,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   }
 
   long getHistoryBytes() {
-    return state.getHistoryBytes() + fence.getSizeBytes() + configChanges.getSizeBytes();
+    return state.getHistoryBytes() + lateChangeGuard.getSizeBytes() + configChanges.getSizeBytes();
   }
 
   ShardState getState() {

@@ -158,12 +158,12 @@ final class ShardCapacity {
     return Math.max(1, divideHistoryBytes(limitBytes) / RequestHistory.BYTES_PER_ENTRY_LIMIT);
   }
 
-  /** Returns the heap for the {@link ChangeFence} of a shard. */
-  long computeFenceBytes() {
+  /** Returns the heap for the {@link LateChangeGuard} of a shard. */
+  long computeChangeLogBytes() {
     return divideHistoryBytes(memory.getLimitBytes(MemoryKind.HISTORIES));
   }
 
-  /** The request histories of each shard take as much as its fence. */
+  /** The request histories of each shard take as much as its change logs. */
   private long divideHistoryBytes(long limitBytes) {
     return limitBytes / 2 / Math.max(1, hostedShards.size());
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the changes on its own monotonic clock, so no wall clock is involved and nothing is replicated.
  * It counts every change before its creation as made at that moment.
  */
-final class ChangeFence {
+final class LateChangeGuard {
   private static final Failure REFUSAL =
       Failures.create(
           ErrorCode.STALE_EPOCH,
@@ -67,7 +67,7 @@ final class ChangeFence {
 
   private long leadershipStartNanos;
 
-  ChangeFence(ShardContext context) {
+  LateChangeGuard(ShardContext context) {
     capacity = context.capacity();
     clock = context.rpc().getEnvironment().clock();
     startNanos = clock.getNanoTime();
@@ -240,7 +240,7 @@ final class ChangeFence {
   }
 
   private ChangeLog createLog() {
-    logs.add(new ChangeLog(() -> capacity.computeFenceBytes() / logs.size()));
+    logs.add(new ChangeLog(() -> capacity.computeChangeLogBytes() / logs.size()));
     return logs.getLast();
   }
 

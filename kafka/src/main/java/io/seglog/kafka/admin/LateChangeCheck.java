@@ -31,7 +31,7 @@ import java.util.function.Consumer;
  * it was sent after a known time of its connection. Each shard compares that time with the topic's
  * changes: for all topics before any is changed, and again when it orders each change.
  */
-final class FencedCall {
+final class LateChangeCheck {
   /** One topic, or one partition of a trim. {@code contentHash} is equal in all copies. */
   record Change(String topicName, int partitionIndex, int contentHash) {
     Change(String topicName, int contentHash) {
@@ -65,7 +65,7 @@ final class FencedCall {
   private final Map<Integer, Long> shardMillisByNameHash = new HashMap<>();
   private boolean isLate;
 
-  FencedCall(AdapterContext context, KafkaCall<?> call, ChangeOrigin.Kind kind) {
+  LateChangeCheck(AdapterContext context, KafkaCall<?> call, ChangeOrigin.Kind kind) {
     this.context = context;
     this.call = call;
     this.kind = kind;
@@ -77,7 +77,8 @@ final class FencedCall {
     notBeforeNanos = Math.min(call.getConnection().getNotBeforeNanos(), arrivalNanos);
     followsPause = pauseStartNanos.isPresent();
     long idleEndNanos = arrivalNanos + (followsPause ? PauseBacklog.TICK_NANOS : 0);
-    // A client that retries does not show a refusal, so it can also be fenced in the network.
+    // A client that retries does not show a refusal, so it can also be refused for a delay in the
+    // network.
     idleNanos = session.isRetryingClient() ? 0 : idleEndNanos - notBeforeNanos;
   }
 

@@ -34,7 +34,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * A copy undoes nothing that happened after its call returned, a broker's resend gets the first
  * result, and a request that is no copy is not refused without a fault.
  */
-class ChangeFenceInvariantTest extends TopicChangeTestBase {
+class LateChangeInvariantTest extends TopicChangeTestBase {
   private static final String KAFKAJS = "kafkajs";
   private static final int METADATA_VERSION = 9;
 
