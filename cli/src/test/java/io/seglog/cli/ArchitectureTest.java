@@ -1,4 +1,4 @@
-package io.seglog.systemtests;
+package io.seglog.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.FieldSource;
 
 /**
  * Checks the module order of docs/internals/architecture.md, and the determinism that the simulator
- * needs.
+ * needs. It is in {@code cli}, the first module of the build that depends on all shipped ones.
  */
 class ArchitectureTest {
   static final List<String> MODULES =
@@ -34,7 +34,6 @@ class ArchitectureTest {
           "metadata",
           "security",
           "replication",
-          "security",
           "groups",
           "transactions",
           "kafka",
