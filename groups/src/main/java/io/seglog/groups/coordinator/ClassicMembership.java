@@ -10,21 +10,15 @@ import io.seglog.protocol.message.ClassicLeaveRequest;
 import io.seglog.protocol.message.CommittingMember;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.memory.MemoryAccount;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
-import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -49,17 +43,8 @@ public final class ClassicMembership {
 
   private static final MemberClient LEAVE_CLIENT = new MemberClient("", "", 3);
 
-  /** A report can be lost, but an assignor may also omit a topic on purpose. */
-  private static final int MAX_OMISSION_REPORT_COUNT = 3;
-
   /** A leader overlooks a failed generation that has the number of its last completed one. */
   private static final int MAX_REFUSED_CONNECT_GENERATION = 2;
-
-  /** A Streams leader refreshes its metadata within seconds after a shard has returned. */
-  private static final int MAX_MISSING_INPUT_COUNT = 5;
-
-  /** A member joins again without a backoff. */
-  private static final long MISSING_INPUT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Two bytes of a payload can become an object when it is parsed. */
   private static final int HEAP_BYTES_PER_PAYLOAD_BYTE = 16;
@@ -68,20 +53,21 @@ public final class ClassicMembership {
   private final HostedGroup group;
   private final MemoryAccount assignmentMemory;
   private final AbsentRangeFilter absentRangeFilter;
+  private final ClassicAssignmentMonitor assignmentMonitor;
+  private final ClassicAssignmentSender assignmentSender;
 
   /**
    * Fails each join or sync that waits for other members. The key is its member id, if it has one.
    */
   private final Map<Object, Consumer<Errors>> waitingRequests = new LinkedHashMap<>();
 
-  /** The member that sent the last assignment to this coordinator, or empty. */
-  private String lastLeaderId = "";
-
   ClassicMembership(EventLoop eventLoop, HostedGroup group) {
     this.eventLoop = eventLoop;
     this.group = group;
     assignmentMemory = group.getMemory().openChild(0);
     absentRangeFilter = new AbsentRangeFilter(group);
+    assignmentMonitor = new ClassicAssignmentMonitor(group, absentRangeFilter);
+    assignmentSender = new ClassicAssignmentSender(eventLoop, group, absentRangeFilter);
   }
 
   public void joinGroup(
@@ -163,7 +149,7 @@ public final class ClassicMembership {
     request.assignments().forEach(part -> ClassicPayloads.checkAssignment(part.assignment()));
     group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
     var future = new CompletableFuture<SyncGroupResponseData>();
-    String groupType = getGroupType();
+    String groupType = group.getGroupType();
     group.getStateMachine().applyClassicSync(client, request, future);
     awaitResponse(
         request.memberId(),
@@ -174,13 +160,13 @@ public final class ClassicMembership {
             assignmentMemory.setSizeBytes(
                 Math.max(assignmentBytes, assignmentMemory.getTotalBytes()));
             GroupMembers.MemberState member = group.getMembers().getMember(request.memberId());
-            recordUnassignedTopics(request, member);
-            recordLeader(request);
+            assignmentMonitor.recordUnassignedTopics(request, member);
+            assignmentMonitor.recordLeader(request);
             if (!member.hasClassicAssignment && isAwaitingLostWorkers(request)) {
               callback.accept(
                   new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
             } else {
-              releaseAssignment(request.memberId(), groupType, response, callback);
+              assignmentSender.sendAssignment(request.memberId(), groupType, response, callback);
             }
           } else {
             callback.accept(response);
@@ -223,14 +209,15 @@ public final class ClassicMembership {
       response.setKafkaErrorCode(Errors.forException(e).code());
     }
     if (response.getKafkaErrorCode() == Errors.NONE.code()) {
-      checkAssignment(member.getMemberId(), request.getToleratesUnavailableRanges(), response);
+      assignmentMonitor.checkAssignment(
+          member.getMemberId(), request.getToleratesUnavailableRanges(), response);
       GroupMembers.MemberState state = group.getMembers().getMember(member.getMemberId());
       if (request.getToleratesUnavailableRanges()) {
         // No broker forwards the heartbeats of these libraries.
         state.joinBrokerId = group.getLocalBrokerId();
       }
       if (group.getStateMachine().isClassicLeader(member.getMemberId())) {
-        reportOutdatedRangeCount(request, response);
+        assignmentMonitor.reportOutdatedRangeCount(request, response);
         if (request.getToleratesUnavailableRanges() && group.getTopics().takeRecreationReports()) {
           response.setHasOmittedTopic(true);
         }
@@ -280,8 +267,9 @@ public final class ClassicMembership {
           .getMembers()
           .getMember(member.memberId())
           .unassignableTopics
-          .containsAll(selectUnassignableTopics(member.memberId()))) {
-        selectUnassignableTopics(member.memberId())
+          .containsAll(group.selectUnassignableTopics(member.memberId()))) {
+        group
+            .selectUnassignableTopics(member.memberId())
             .forEach(name -> group.getTopics().trackTopic(name).requireRebalance());
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
             "a classic member may own ranges of a topic that is loading or unassignable");
@@ -336,247 +324,6 @@ public final class ClassicMembership {
             request.assignments().getFirst().assignment());
   }
 
-  /**
-   * A leader may never assign the topics of other members, for example if it may not describe them.
-   * A report can cause a rebalance, so theirs are counted across generations.
-   */
-  private void recordUnassignedTopics(
-      SyncGroupRequestData request, GroupMembers.MemberState member) {
-    Set<String> topics = findUnassignedTopics(request);
-    if (!topics.equals(member.unassignedTopics)
-        || !Collections.disjoint(
-            topics, group.getMembers().getSubscription(request.memberId()).topics())) {
-      member.omissionReportCount = 0;
-    }
-    member.unassignedTopics = topics;
-  }
-
-  /** A new leader may know an earlier range count than its predecessor. */
-  private void recordLeader(SyncGroupRequestData request) {
-    if (!request.assignments().isEmpty() && !request.memberId().equals(lastLeaderId)) {
-      lastLeaderId = request.memberId();
-      group
-          .listSubscribedTopics()
-          .forEach(name -> group.getTopics().trackTopic(name).getGate().requestGrowthCheck());
-    }
-  }
-
-  /** A leader may assign the topics of an unavailable shard as if they had no partitions. */
-  private Set<String> findUnassignedTopics(SyncGroupRequestData request) {
-    if (request.assignments().isEmpty()) {
-      return Set.of();
-    }
-    var topics = new TreeSet<>(group.listSubscribedTopics());
-    request.assignments().stream()
-        .flatMap(member ->
-            ClassicPayloads.readAssignment(ConsumerProtocol.PROTOCOL_TYPE, member.assignment())
-                .stream())
-        .filter(topic -> topic.getRangeIndexesCount() > 0)
-        .forEach(topic -> topics.remove(topic.getTopic()));
-    return topics;
-  }
-
-  private boolean defersRevocation(
-      GroupMembers.MemberState member,
-      Set<String> unassignableTopics,
-      boolean toleratesUnavailableRanges) {
-    return unassignableTopics.containsAll(member.unassignableTopics)
-        && group
-            .getTopics()
-            .defersRevocation(
-                unassignableTopics.stream()
-                    .filter(name -> !member.unassignableTopics.contains(name))
-                    .toList(),
-                toleratesUnavailableRanges);
-  }
-
-  private void checkAssignment(
-      String memberId,
-      boolean toleratesUnavailableRanges,
-      ClassicHeartbeatResponse.Builder response) {
-    GroupMembers.MemberState member = group.getMembers().getMember(memberId);
-    Set<String> unassignableTopics = selectUnassignableTopics(memberId);
-    if (!member.deletedTopics.isEmpty()) {
-      // A Streams thread may be revoking an absent topic, and fails if it is fenced meanwhile.
-      Errors error =
-          Collections.disjoint(member.deletedTopics, unassignableTopics)
-              ? member.refuseDeletedTopic()
-              : Errors.REBALANCE_IN_PROGRESS;
-      response.setKafkaErrorCode(error.code());
-    } else if ((!unassignableTopics.equals(member.unassignableTopics)
-            && !defersRevocation(member, unassignableTopics, toleratesUnavailableRanges))
-        || absentRangeFilter.hasRemovedExistingRange(member)) {
-      response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
-    } else if (!group
-            .getTopics()
-            .selectUnassignableTopics(member.unassignedTopics)
-            .containsAll(member.unassignedTopics)
-        && member.omissionReportCount < MAX_OMISSION_REPORT_COUNT) {
-      member.omissionReportCount++;
-      response.setHasOmittedTopic(true);
-    }
-  }
-
-  /**
-   * Only Java and librdkafka, which set {@code toleratesUnavailableRanges}, are known to act on
-   * each report. KafkaJS can drop any number of errors, so another library gets one report per
-   * generation, and then {@code REBALANCE_IN_PROGRESS} until it joins.
-   */
-  private void reportOutdatedRangeCount(
-      ClassicHeartbeatRequest request, ClassicHeartbeatResponse.Builder response) {
-    GroupMembers.MemberState leader =
-        group.getMembers().getMember(request.getMember().getMemberId());
-    Integer generation = request.getMember().getEpoch();
-    boolean mustRejoin = response.getKafkaErrorCode() != Errors.NONE.code();
-    if (generation.equals(leader.outdatedGeneration)) {
-      if (!mustRejoin) {
-        response.setKafkaErrorCode(Errors.REBALANCE_IN_PROGRESS.code());
-      }
-    } else if (checkAddedRanges(leader, mustRejoin)) {
-      response.setHasOmittedRange(true);
-      if (!request.getToleratesUnavailableRanges()) {
-        leader.outdatedGeneration = generation;
-      }
-    }
-  }
-
-  /**
-   * Returns whether the assignment lacks a range that was added to a subscribed topic, or has one
-   * that a recreated topic lacks. The check of a topic stays pending while it is unassigned, or
-   * while the leader {@code mustRejoin}.
-   */
-  private boolean checkAddedRanges(GroupMembers.MemberState leader, boolean mustRejoin) {
-    List<TrackedTopic> grownTopics =
-        group.getTopics().listGrownTopics().stream()
-            .filter(topic -> !leader.unassignedTopics.contains(topic.getName()))
-            .toList();
-    if (grownTopics.isEmpty()) {
-      return false;
-    }
-    var classicGroup = group.getStateMachine().describeClassicGroup();
-    if (!classicGroup.groupState().equals(GroupState.STABLE.toString())) {
-      return false;
-    }
-    var rangeCountsByTopic = new HashMap<String, Integer>();
-    for (var member : classicGroup.members()) {
-      for (var topic :
-          ClassicPayloads.readAssignment(classicGroup.protocolType(), member.memberAssignment())) {
-        topic
-            .getRangeIndexesList()
-            .forEach(index -> rangeCountsByTopic.merge(topic.getTopic(), index + 1, Math::max));
-      }
-    }
-    // A static leader that has skipped the assignment has no unassignedTopics.
-    group.listSubscribedTopics().forEach(name -> rangeCountsByTopic.putIfAbsent(name, 0));
-    boolean hasOmittedRange = false;
-    for (TrackedTopic topic : grownTopics) {
-      int assignedCount = rangeCountsByTopic.getOrDefault(topic.getName(), topic.getRangeCount());
-      boolean isCountCurrent = assignedCount == topic.getRangeCount();
-      if (!isCountCurrent || !mustRejoin) {
-        hasOmittedRange |= topic.getGate().recordGrowthCheck(isCountCurrent);
-      }
-    }
-    return hasOmittedRange;
-  }
-
-  private void releaseAssignment(
-      String memberId,
-      String groupType,
-      SyncGroupResponseData response,
-      Consumer<SyncGroupResponseData> callback) {
-    group
-        .getTopics()
-        .awaitLookups(
-            group.getMembers().getSubscription(memberId).topics(),
-            () -> {
-              if (group.isDiscarded()) {
-                callback.accept(
-                    new SyncGroupResponseData().setErrorCode(Errors.NOT_COORDINATOR.code()));
-              } else if (group
-                  .getTopics()
-                  .isAnyOversized(group.getMembers().getSubscription(memberId).topics())) {
-                callback.accept(
-                    new SyncGroupResponseData().setErrorCode(Errors.GROUP_MAX_SIZE_REACHED.code()));
-              } else if (!groupType.equals(getGroupType())) {
-                // A conversion drops topics that were still loading, so others may own their ranges
-                // now.
-                callback.accept(
-                    new SyncGroupResponseData().setErrorCode(Errors.REBALANCE_IN_PROGRESS.code()));
-              } else if (isStreamsInputWronglyMissing(memberId, response.assignment())) {
-                eventLoop.schedule(
-                    MISSING_INPUT_DELAY_NANOS,
-                    () ->
-                        callback.accept(
-                            new SyncGroupResponseData()
-                                .setErrorCode(Errors.REBALANCE_IN_PROGRESS.code())));
-              } else {
-                GroupMembers.MemberState member = group.getMembers().getMember(memberId);
-                var unassignableTopics = new TreeSet<>(selectUnassignableTopics(memberId));
-                unassignableTopics.removeIf(name ->
-                    member.retainedRanges.containsKey(name) && group.getTopics().keepsOwners(name));
-                releaseDeletedTopics(member, unassignableTopics);
-                member.unassignableTopics = unassignableTopics;
-                response.setAssignment(
-                    absentRangeFilter.filterAssignment(
-                        memberId,
-                        ClassicPayloads.removeTopics(
-                            response.assignment(),
-                            unassignableTopics,
-                            member.needsUnmodifiedAssignment)));
-                if (!group.getMembers().getSubscription(memberId).topics().isEmpty()) {
-                  group
-                      .getTopics()
-                      .recordAssignment(
-                          ClassicPayloads.readAssignment(
-                              ConsumerProtocol.PROTOCOL_TYPE, response.assignment()));
-                }
-                member.hasClassicAssignment = true;
-                member.retainedRanges = Map.of();
-                member.hasFetchedOffsets = false;
-                member.mayRejoin = false;
-                callback.accept(response);
-              }
-            });
-  }
-
-  /**
-   * A Streams leader takes an unavailable input without route hints as deleted, and its assignment
-   * would stop the job permanently. Counts the cases in which every topic is available.
-   */
-  private boolean isStreamsInputWronglyMissing(String memberId, byte[] assignment) {
-    GroupMembers.MemberState member = group.getMembers().getMember(memberId);
-    if (!member.needsUnmodifiedAssignment || !ClassicPayloads.hasMissingStreamsInput(assignment)) {
-      member.missingInputCount = 0;
-      return false;
-    }
-    List<TrackedTopic> topics =
-        group.getMembers().getSubscription(memberId).topics().stream()
-            .map(group.getTopics()::trackTopic)
-            .toList();
-    if (topics.stream().anyMatch(TrackedTopic::isShardUnavailable)) {
-      member.missingInputCount = 0;
-      return true;
-    }
-    return topics.stream().noneMatch(TrackedTopic::isAbsent)
-        && ++member.missingInputCount <= MAX_MISSING_INPUT_COUNT;
-  }
-
-  /**
-   * A cooperative member keeps its position unless one assignment omits the range, so this adds the
-   * deleted topics to {@code unassignableTopics}. A member that would fail on that assignment stays
-   * fenced until it has joined without those topics.
-   */
-  private static void releaseDeletedTopics(
-      GroupMembers.MemberState member, Set<String> unassignableTopics) {
-    if (!member.needsUnmodifiedAssignment) {
-      unassignableTopics.addAll(member.deletedTopics);
-    } else if (member.ownedTopics != null) {
-      member.deletedTopics.retainAll(member.ownedTopics);
-    }
-    member.deletedTopics.removeAll(unassignableTopics);
-    member.ownedTopics = null;
-  }
-
   MemoryAccount getAssignmentMemory() {
     return assignmentMemory;
   }
@@ -589,10 +336,6 @@ public final class ClassicMembership {
     waitingRequests.values().forEach(request -> request.accept(Errors.NOT_COORDINATOR));
   }
 
-  private String getGroupType() {
-    return group.getStateMachine().findListing().map(listing -> listing.groupType()).orElse("");
-  }
-
   private void checkPayloadSize(long sizeBytes) {
     long maxBytes = group.getMemory().getLimitBytes() / HEAP_BYTES_PER_PAYLOAD_BYTE;
     if (sizeBytes > maxBytes) {
@@ -600,12 +343,6 @@ public final class ClassicMembership {
           "payload sizeBytes=%d must be at most %d; see group.memory.bytes"
               .formatted(sizeBytes, maxBytes));
     }
-  }
-
-  private Set<String> selectUnassignableTopics(String memberId) {
-    return group
-        .getTopics()
-        .selectUnassignableTopics(group.getMembers().getSubscription(memberId).topics());
   }
 
   /**

@@ -184,6 +184,14 @@ public final class HostedGroup implements GroupStateMachine.Owner {
     return isActive() && !GroupDescriptions.listMemberIds(stateMachine).isEmpty();
   }
 
+  String getGroupType() {
+    return stateMachine.findListing().map(listing -> listing.groupType()).orElse("");
+  }
+
+  Set<String> selectUnassignableTopics(String memberId) {
+    return topics.selectUnassignableTopics(members.getSubscription(memberId).topics());
+  }
+
   boolean isDiscarded() {
     return isDiscarded;
   }

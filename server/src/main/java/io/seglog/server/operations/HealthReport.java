@@ -3,7 +3,6 @@ package io.seglog.server.operations;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.membership.placement.FailureDomains;
-import io.seglog.metadata.health.ShardHealthScanner;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.protocol.message.ClusterHealth;
@@ -12,21 +11,17 @@ import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.SegmentCounts;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
-import io.seglog.protocol.message.StalledRange;
 import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.ShardMemberStatus;
 import io.seglog.runtime.rpc.PeerProtocol;
 import io.seglog.runtime.rpc.RefusedBrokers;
 import io.seglog.server.degradation.DegradationReport;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -38,6 +33,7 @@ final class HealthReport {
   private final RefusedBrokers refusedBrokers;
   private final FailureDomains domains;
   private final ClusterHealth.Builder health = ClusterHealth.newBuilder();
+  private final RangeProblems rangeProblems = new RangeProblems(health);
   private final Set<Integer> unavailableShardIds = new TreeSet<>();
   private final Set<Integer> awaitedVoterIds = new TreeSet<>();
   private final Set<Integer> degradedShardIds = new TreeSet<>();
@@ -47,9 +43,6 @@ final class HealthReport {
   private final Set<Integer> lostShardIds = new TreeSet<>();
   private final Set<Integer> colocatedShardIds = new TreeSet<>();
   private final Set<String> criticalDomains = new TreeSet<>();
-  private final List<StalledRange> stalledRanges = new ArrayList<>();
-  private final List<StalledRange> lostSegmentRanges = new ArrayList<>();
-
   private final Set<Long> storageIds = new TreeSet<>();
   private final Set<Long> soleCopyStorageIds = new TreeSet<>();
   private final Set<Integer> unauditedBrokerIds = new TreeSet<>();
@@ -134,8 +127,7 @@ final class HealthReport {
     if (shardHealth.getFull()) {
       fullShardIds.add(shard.getShardId());
     }
-    stalledRanges.addAll(shardHealth.getStalledRangesList());
-    lostSegmentRanges.addAll(shardHealth.getLostSegmentRangesList());
+    rangeProblems.addShard(shardHealth);
     criticalDomains.addAll(shardHealth.getCriticalDomainsList());
     blockStops(
         shardHealth.getCriticalBrokerIdsList(), "a segment on it has too few other live replicas");
@@ -205,20 +197,24 @@ final class HealthReport {
     addShardProblems();
     addVoterCountProblem(ShardPlacement.computeVoterCount(acceptingIds.size()));
     addAuditProblem();
-    addRangeProblems(
-        stalledRanges,
-        health.getCounts().getStalledCount(),
-        this::addRangeProblem,
-        "%d more ranges take no appends");
-    addRangeProblems(
-        lostSegmentRanges,
-        lostSegmentRanges.size(),
-        this::addLostSegmentProblem,
-        "at least %d more ranges have a sealed segment that consumers cannot read");
+    rangeProblems.addProblems();
     addRangeLimitProblem();
     addSegmentProblems(health.getCounts());
     addTwoCopyProblem();
     addColocationProblem();
+    addBrokerProblems();
+    if (unavailableShardIds.isEmpty() && !hasUnknownMembers) {
+      health.addAllStorageIds(storageIds);
+    }
+    return health
+        .addAllUnavailableShardIds(unavailableShardIds)
+        .addAllSoleCopyStorageIds(soleCopyStorageIds)
+        .addAllUnauditedBrokerIds(unauditedBrokerIds)
+        .addAllCleanupSuspendedShardIds(suspendedShardIds)
+        .build();
+  }
+
+  private void addBrokerProblems() {
     addBrokerProblem(
         member ->
             member.liveness() != Liveness.ALIVE
@@ -256,15 +252,6 @@ final class HealthReport {
         "brokers that refuse new producers at a limit on producer state: ",
         "reuse producers, add ranges to their topic, or raise the heap size; their error names the"
             + " limit");
-    if (unavailableShardIds.isEmpty() && !hasUnknownMembers) {
-      health.addAllStorageIds(storageIds);
-    }
-    return health
-        .addAllUnavailableShardIds(unavailableShardIds)
-        .addAllSoleCopyStorageIds(soleCopyStorageIds)
-        .addAllUnauditedBrokerIds(unauditedBrokerIds)
-        .addAllCleanupSuspendedShardIds(suspendedShardIds)
-        .build();
   }
 
   private void addVoterCountProblem(int expectedVoterCount) {
@@ -388,87 +375,6 @@ final class HealthReport {
     }
   }
 
-  /** Sorts the ranges, because the shards answer in any order. */
-  private void addRangeProblems(
-      List<StalledRange> ranges,
-      long totalCount,
-      Consumer<StalledRange> addRange,
-      String omissionFormat) {
-    int listedCount = Math.min(ranges.size(), ShardHealthScanner.MAX_STALLED_RANGE_COUNT);
-    ranges.stream()
-        .sorted(
-            Comparator.comparing(StalledRange::getTopicName)
-                .thenComparingInt(StalledRange::getRangeIndex))
-        .limit(listedCount)
-        .forEach(addRange);
-    if (totalCount > listedCount) {
-      addProblem(
-          true,
-          omissionFormat.formatted(totalCount - listedCount) + ", and are not listed",
-          "resolve the listed ranges, then look again");
-    }
-  }
-
-  private void addRangeProblem(StalledRange range) {
-    String description =
-        "range %d of topic %s takes no appends until its last segment is recovered"
-            .formatted(range.getRangeIndex(), range.getTopicName());
-    if (range.getAwaitedBrokerIdsCount() > 0) {
-      boolean mayNeedUncleanSeal =
-          range.getAwaitedBrokerIdsCount() + range.getLostBrokerIdsCount() > 1;
-      addProblem(
-          true,
-          description,
-          describeAwaitedBrokers(range.getAwaitedBrokerIdsList())
-              + (mayNeedUncleanSeal
-                  ? "; if two are gone, the range then needs: seglog topic seal-unclean"
-                  : ""));
-    } else if (range.getLostBrokerIdsCount() > 1) {
-      addProblem(
-          true,
-          description
-              + ", and its replicas on brokers %s are lost"
-                  .formatted(formatIds(range.getLostBrokerIdsList())),
-          "to accept the loss of its newest records, run: " + formatSealCommand(range));
-    } else {
-      addProblem(
-          true,
-          description,
-          "wait for the recovery; if this persists, run for each replica: seglog broker status ID;"
-              + " if two replicas are lost or damaged, to accept the loss of the records that no"
-              + " broker can read, run: "
-              + formatSealCommand(range));
-    }
-    health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
-  }
-
-  private void addLostSegmentProblem(StalledRange range) {
-    boolean hasLostReplica = range.getLostBrokerIdsCount() > 0;
-    addProblem(
-        true,
-        "consumers of range %d of topic %s stop in a sealed segment whose replicas %s"
-            .formatted(
-                range.getRangeIndex(),
-                range.getTopicName(),
-                hasLostReplica
-                    ? "on brokers %s are lost".formatted(formatIds(range.getLostBrokerIdsList()))
-                    : "are all damaged or incomplete"),
-        (range.getAwaitedBrokerIdsCount() > 0
-                ? describeAwaitedBrokers(range.getAwaitedBrokerIdsList()) + "; then, "
-                : "")
-            + (hasLostReplica
-                ? "to accept the loss of the records that only the lost replicas held, run: "
-                : "wait for repair; if this persists, to accept the loss of the records that no"
-                    + " replica can read, run: ")
-            + formatSealCommand(range));
-    health.getProblemsBuilderList().getLast().setTopicName(range.getTopicName());
-  }
-
-  private static String formatSealCommand(StalledRange range) {
-    return "seglog topic seal-unclean %s --range %d --accept-data-loss"
-        .formatted(range.getTopicName(), range.getRangeIndex());
-  }
-
   private void addRangeLimitProblem() {
     List<Integer> brokerIds =
         listBrokerIds(member -> !member.isDead() && member.load().getRefusesRanges());
@@ -486,9 +392,9 @@ final class HealthReport {
       addProblem(
           true,
           counts.getUnreadableCount() + " sealed segments have no complete copy on a live broker",
-          lostSegmentRanges.isEmpty()
-              ? "restart the unreachable brokers on their old disks"
-              : "resolve the problems of the ranges that are named, and repeat the command");
+          rangeProblems.hasLostSegment()
+              ? "resolve the problems of the ranges that are named, and repeat the command"
+              : "restart the unreachable brokers on their old disks");
     }
     if (counts.getUnderReplicatedCount() > counts.getCompletingCount()) {
       addProblem(
@@ -525,7 +431,7 @@ final class HealthReport {
         .toList();
   }
 
-  private static String describeAwaitedBrokers(Collection<Integer> brokerIds) {
+  static String describeAwaitedBrokers(Collection<Integer> brokerIds) {
     return "restart brokers %s with their volumes mounted; for each whose disk is gone for good, run: seglog broker declare-lost ID"
         .formatted(formatIds(brokerIds));
   }
