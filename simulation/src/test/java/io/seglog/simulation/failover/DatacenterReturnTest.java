@@ -1,30 +1,26 @@
 package io.seglog.simulation.failover;
 
+import static io.seglog.simulation.fixture.TeamSetup.PRODUCERS_PER_TEAM;
+import static io.seglog.simulation.fixture.TeamSetup.RANGES_PER_TOPIC;
+import static io.seglog.simulation.fixture.TeamSetup.READER_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.client.admin.AdminCore;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
-import io.seglog.client.consumer.ConsumerConfig;
-import io.seglog.client.consumer.ConsumerCore;
 import io.seglog.client.consumer.RecordHandler;
-import io.seglog.client.consumer.StartPosition;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
-import io.seglog.metadata.MetadataSettings;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.simulated.SimulatedMachine;
-import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.fixture.ClusterFixture;
-import io.seglog.storage.StorageSettings;
+import io.seglog.simulation.fixture.TeamSetup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,23 +35,10 @@ class DatacenterReturnTest implements RecordHandler {
   private static final int TOPICS_PER_TEAM = Integer.getInteger("return.topics", 800);
   private static final int TEAM_COUNT = 3;
   private static final int ISOLATED_TEAM_INDEX = 2;
-  private static final int RANGES_PER_TOPIC = 13;
-  private static final int PRODUCERS_PER_TEAM = 8;
-  private static final int READER_COUNT = 3;
-  private static final int CONSUMERS_PER_READER = 4;
   private static final double CORE_COUNT = Integer.getInteger("return.core.percent", 10) / 100.0;
   private static final Duration SEND_INTERVAL = Duration.ofMillis(10);
 
-  private final ClusterFixture fixture =
-      new ClusterFixture(
-          BROKER_COUNT,
-          SHARD_COUNT,
-          settings ->
-              settings
-                  .withValue(BrokerSettings.DATA_LOOP_COUNT, 1)
-                  .withValue(MetadataSettings.RELAY_MIN_BROKERS, 1)
-                  .withValue(StorageSettings.CACHE_BYTES, "2MiB")
-                  .withValue(StorageSettings.FILE_BYTES, "4MiB"));
+  private final ClusterFixture fixture = TeamSetup.createCluster(BROKER_COUNT, SHARD_COUNT);
   private final Random random = new Random(1);
   private final List<String> isolatedHosts = new ArrayList<>();
   private boolean sending = true;
@@ -109,26 +92,9 @@ class DatacenterReturnTest implements RecordHandler {
   }
 
   private void startTeam(int teamIndex) {
-    var admin = new AdminCore(addClient(teamIndex));
-    var names = new ArrayList<String>();
-    for (int index = 0; index < TOPICS_PER_TEAM; index++) {
-      admin.createTopic(
-          "team" + teamIndex + "-" + index,
-          RANGES_PER_TOPIC,
-          Map.of(),
-          result -> names.add(result.getValue().getName()));
-    }
-    fixture.waitUntil(() -> names.size() == TOPICS_PER_TEAM);
-    for (int clientIndex = 0; clientIndex < READER_COUNT * CONSUMERS_PER_READER; clientIndex++) {
-      var consumer = new ConsumerCore(addClient(teamIndex), ConsumerConfig.DEFAULT, this);
-      for (String name : names) {
-        for (int index = clientIndex % CONSUMERS_PER_READER;
-            index < RANGES_PER_TOPIC;
-            index += CONSUMERS_PER_READER) {
-          consumer.assign(new TopicRange(name, index), StartPosition.ofOffset(0));
-        }
-      }
-    }
+    List<String> names =
+        TeamSetup.createTopics(fixture, addClient(teamIndex), teamIndex, TOPICS_PER_TEAM);
+    TeamSetup.startReaders(() -> addClient(teamIndex), names, this);
     List<ProducerCore> producers =
         IntStream.range(0, PRODUCERS_PER_TEAM)
             .mapToObj(_ -> new ProducerCore(addClient(teamIndex), ProducerConfig.DEFAULT))

@@ -31,10 +31,7 @@ class StateShareTest {
 
   @Test
   void movesRangeMemoryFromLargePrefixToSmallOne() {
-    ClusterFixture fixture =
-        createFixture(
-            ReplicationSettings.RANGE_STATE_BYTES,
-            (long) MAX_COUNT * HeapEstimates.REPLICATED_RANGE_BYTES);
+    ClusterFixture fixture = createWithRangeLimit();
     assertThat(createAndWrite(fixture, "noisy-0", 4 * MAX_COUNT))
         .isLessThanOrEqualTo(3 * MAX_COUNT);
 
@@ -53,10 +50,7 @@ class StateShareTest {
 
   @Test
   void boundsTheRangesOfManySmallPrefixes() {
-    ClusterFixture fixture =
-        createFixture(
-            ReplicationSettings.RANGE_STATE_BYTES,
-            (long) MAX_COUNT * HeapEstimates.REPLICATED_RANGE_BYTES);
+    ClusterFixture fixture = createWithRangeLimit();
     int writtenCount = createAndWrite(fixture, "noisy-0", 4 * MAX_COUNT);
 
     for (int index = 0; index < 5; index++) {
@@ -89,6 +83,12 @@ class StateShareTest {
 
     assertThat(tryCreateTopic(fixture, "noisy-1", 1)).matches(Result::isFailure);
     assertThat(tryCreateTopic(fixture, "billing-0", 8)).matches(Result::isSuccess);
+  }
+
+  private static ClusterFixture createWithRangeLimit() {
+    return createFixture(
+        ReplicationSettings.RANGE_STATE_BYTES,
+        (long) MAX_COUNT * HeapEstimates.REPLICATED_RANGE_BYTES);
   }
 
   private static ClusterFixture createFixture(Setting<?> setting, long sizeBytes) {
