@@ -1,0 +1,62 @@
+package io.seglog.kafka.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.TopicId;
+import io.seglog.runtime.simulated.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ForwardOrderGuardTest {
+
+  private static final RangeId RANGE_ID = new TopicId(1, 2).getRangeId(0);
+  private static final long WRITER_KEY = 7;
+
+  private final Simulator simulator = new Simulator(1);
+  private final ForwardOrderGuard guard =
+      new ForwardOrderGuard(simulator.createEnvironment("leader"));
+  private final List<Integer> appendedIndexes = new ArrayList<>();
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "a new backlog without commits, 0, false, 300",
+    "an old backlog without commits, 1000, false, 1300",
+    "the limit of the idle timeout, 10000, false, 2000",
+    "a backlog that never ends, 0, true, 20000"
+  })
+  void releasesDelayedAppendsInOrder(
+      String description, long ageMillis, boolean hasCommits, long expectedDelayMillis) {
+    ForwardOrderGuard.Backlog backlog =
+        guard.recordForwardedBatch(RANGE_ID, WRITER_KEY, Duration.ofMillis(ageMillis).toNanos());
+    long startNanos = simulator.getNanoTime();
+    backlog.delayAppend(() -> appendedIndexes.add(0));
+    backlog.delayAppend(() -> appendedIndexes.add(1));
+
+    simulator.runUntil(
+        () -> {
+          if (hasCommits) {
+            backlog.recordCommit();
+          }
+          return !appendedIndexes.isEmpty();
+        },
+        Duration.ofSeconds(30));
+
+    assertThat(Duration.ofNanos(simulator.getNanoTime() - startNanos).toMillis())
+        .isBetween(expectedDelayMillis, expectedDelayMillis + 100);
+    assertThat(appendedIndexes).containsExactly(0, 1);
+    assertThat(guard.findBacklog(RANGE_ID, WRITER_KEY)).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 7, true", "1, 7, false", "0, 8, false"})
+  void delaysOnlySameWriterAndRange(int rangeIndex, long writerKey, boolean isDelayed) {
+    ForwardOrderGuard.Backlog backlog = guard.recordForwardedBatch(RANGE_ID, WRITER_KEY, 0);
+
+    assertThat(guard.findBacklog(new TopicId(1, 2).getRangeId(rangeIndex), writerKey))
+        .isEqualTo(isDelayed ? backlog : null);
+  }
+}
