@@ -12,8 +12,6 @@ public record LoopLoad(double cpuShare, double runQueueShare) {
   /** Keeps one late wakeup of an almost idle loop from counting as contention. */
   private static final double MIN_BUSY_SHARE = 0.05;
 
-  private static final double SCARCE_CONTENTION = 0.5;
-
   /** Returns the share of the time in which the loop had work. The rest is its reserve. */
   public double getBusyShare() {
     return Math.min(1, cpuShare + runQueueShare);
@@ -24,8 +22,4 @@ public record LoopLoad(double cpuShare, double runQueueShare) {
     return runQueueShare / Math.max(MIN_BUSY_SHARE, cpuShare + runQueueShare);
   }
 
-  /** Returns whether the host lacks CPU time: the loop waits for a CPU longer than it runs. */
-  public boolean isCpuScarce() {
-    return getContention() > SCARCE_CONTENTION;
-  }
 }

@@ -17,13 +17,13 @@ class LoadMeterTest {
     LoopLoad load = runIntervals(40, 10, 30);
     assertThat(load.cpuShare()).isCloseTo(0.2, within(0.001));
     assertThat(load.getBusyShare()).isCloseTo(0.8, within(0.001));
-    assertThat(load.isCpuScarce()).isTrue();
-    assertThat(runIntervals(40, 45, 2).isCpuScarce()).isFalse();
+    assertThat(load.getContention()).isGreaterThan(0.5);
+    assertThat(runIntervals(40, 45, 2).getContention()).isLessThanOrEqualTo(0.5);
   }
 
   @Test
   void reportsNoScarcityAfterOneLateWakeupOfIdleLoop() {
-    assertThat(runIntervals(1, 0, 3).isCpuScarce()).isFalse();
+    assertThat(runIntervals(1, 0, 3).getContention()).isLessThanOrEqualTo(0.5);
   }
 
   @Test

@@ -59,7 +59,6 @@ public final class OffsetSession {
   private final MetadataService metadata;
   private final GroupEpoch writer;
   private final long timeoutNanos;
-  private final boolean coordinatorChanged;
   private final boolean hasPredecessor;
   private final long idleMillis;
   private final long previousEpoch;
@@ -104,10 +103,9 @@ public final class OffsetSession {
     this.metadata = metadata;
     this.timeoutNanos = timeoutNanos;
     writer = GroupEpoch.newBuilder().setKey(advance.getKey()).setEpoch(stored.getEpoch()).build();
-    coordinatorChanged = stored.getCoordinatorChanged();
     // The reply to a repeated advance has no previous epoch.
     hasPredecessor =
-        stored.getPreviousEpoch() != 0 || coordinatorChanged || stored.getOffsetsCount() > 0;
+        stored.getPreviousEpoch() != 0 || stored.getCoordinatorChanged() || stored.getOffsetsCount() > 0;
     idleMillis = stored.getIdleMillis();
     previousEpoch = stored.getPreviousEpoch();
     continuesMembership = advance.hasRestoredOutageCount();
@@ -178,11 +176,6 @@ public final class OffsetSession {
   /** Returns whether an earlier session is known to have existed. */
   public boolean hasPredecessor() {
     return hasPredecessor;
-  }
-
-  /** Returns whether another broker opened the previous session. */
-  public boolean hasCoordinatorChanged() {
-    return coordinatorChanged;
   }
 
   /** Returns for how long the offsets had not been written when the session opened, at least. */

@@ -60,11 +60,6 @@ public final class SubscriptionFrames {
   private SubscriptionFrames() {}
 
   public static void writeSubscribe(
-      ByteBuf frame, int subscriptionId, RangeId rangeId, long offset) {
-    writeSubscribe(frame, subscriptionId, rangeId, offset, Isolation.READ_COMMITTED);
-  }
-
-  public static void writeSubscribe(
       ByteBuf frame, int subscriptionId, RangeId rangeId, long offset, Isolation isolation) {
     int kind = isolation == Isolation.READ_COMMITTED ? SUBSCRIBE : SUBSCRIBE_UNCOMMITTED;
     rangeId.writeTo(frame.writeByte(kind).writeInt(subscriptionId));

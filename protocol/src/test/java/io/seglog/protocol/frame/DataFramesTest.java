@@ -124,7 +124,7 @@ class DataFramesTest {
 
   private static ByteBuf encodeCommands() {
     ByteBuf payload = Unpooled.buffer();
-    SubscriptionFrames.writeSubscribe(payload, 7, RANGE_ID, 99);
+    SubscriptionFrames.writeSubscribe(payload, 7, RANGE_ID, 99, Isolation.READ_COMMITTED);
     SubscriptionFrames.writeCredit(payload, 4096);
     SubscriptionFrames.writeUnsubscribe(payload, 7);
     return payload;

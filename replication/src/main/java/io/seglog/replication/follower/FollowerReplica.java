@@ -158,10 +158,6 @@ final class FollowerReplica {
     return sole;
   }
 
-  boolean isCatchingUp() {
-    return catchingUp;
-  }
-
   /** Returns whether another follower counts toward a commit, and so toward a fence. */
   boolean hasOtherFollower() {
     return !sole && route.getFollowerIdsCount() > 1;

@@ -35,11 +35,6 @@ public final class SimulatedCpu {
     coreCount = newCoreCount;
   }
 
-  /** Makes work take no virtual time again. */
-  public void removeLimit() {
-    coreCount = Double.POSITIVE_INFINITY;
-  }
-
   /** Returns the CPU time that the machine's processes have used while it had a limit. */
   public long getUsedNanos() {
     return usedNanos;

@@ -39,10 +39,6 @@ public final class Workload {
   private int shortLivedProducerCount;
   private boolean running;
 
-  public Workload(ClusterAccess cluster) {
-    this(cluster, "");
-  }
-
   /** Workloads that share a cluster need distinct values of {@code topicPrefix}. */
   public Workload(ClusterAccess cluster, String topicPrefix) {
     this(cluster, topicPrefix, /* hasLargeValues= */ false);

@@ -73,10 +73,6 @@ final class ClusterProbe {
     return describeCluster().getShardsList();
   }
 
-  ClusterHealth getHealth() {
-    return getHealth(List.of());
-  }
-
   ClusterHealth getHealth(List<Integer> detailedBrokerIds) {
     return CheckedClient.<ClusterHealth>submitOperation(
             environment,
