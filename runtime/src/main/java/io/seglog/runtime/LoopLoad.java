@@ -21,5 +21,4 @@ public record LoopLoad(double cpuShare, double runQueueShare) {
   public double getContention() {
     return runQueueShare / Math.max(MIN_BUSY_SHARE, cpuShare + runQueueShare);
   }
-
 }

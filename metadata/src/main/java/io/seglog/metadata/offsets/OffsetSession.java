@@ -105,7 +105,9 @@ public final class OffsetSession {
     writer = GroupEpoch.newBuilder().setKey(advance.getKey()).setEpoch(stored.getEpoch()).build();
     // The reply to a repeated advance has no previous epoch.
     hasPredecessor =
-        stored.getPreviousEpoch() != 0 || stored.getCoordinatorChanged() || stored.getOffsetsCount() > 0;
+        stored.getPreviousEpoch() != 0
+            || stored.getCoordinatorChanged()
+            || stored.getOffsetsCount() > 0;
     idleMillis = stored.getIdleMillis();
     previousEpoch = stored.getPreviousEpoch();
     continuesMembership = advance.hasRestoredOutageCount();

@@ -14,6 +14,7 @@ import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.SimulatedProcess;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
+import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.storage.StoredSegment;
 import java.time.Duration;
 import java.util.List;
@@ -64,6 +65,14 @@ public final class SimulatedBroker {
   /** Replaces the settings for the next start. */
   public void setSettings(Settings settings) {
     this.settings = settings;
+  }
+
+  /** Starts a shutdown that ends the process. The broker must be running. */
+  public void stopGracefully() {
+    Broker running = findInstance().orElseThrow();
+    running
+        .getEventLoop()
+        .execute(() -> GracefulShutdown.stopBroker(running, getMachine()::killProcess));
   }
 
   /** Returns the production object, unless the process is stopped or still starting. */

@@ -1,8 +1,6 @@
 package io.seglog.simulation.fault;
 
 import io.seglog.protocol.message.ManageBrokerRequest;
-import io.seglog.server.Broker;
-import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.Operator;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
@@ -20,13 +18,10 @@ record MembershipChanges(SimulatedCluster cluster) {
 
   /** Like SIGTERM, followed by SIGKILL if the broker is still running when the fault ends. */
   Fault stopGracefully(SimulatedBroker broker) {
-    Broker instance = broker.findInstance().orElse(null);
-    if (instance == null || !broker.markStopping()) {
+    if (broker.findInstance().isEmpty() || !broker.markStopping()) {
       return Fault.SKIPPED;
     }
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
+    broker.stopGracefully();
     return new Fault(broker, broker::restartProcess);
   }
 

@@ -11,8 +11,6 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.simulated.SimulatedDisk;
-import io.seglog.server.Broker;
-import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
@@ -149,12 +147,9 @@ class FailingDiskTest {
   void stopsGracefullyWithinSecondsDespiteHungDisk() {
     fixture.appendRecords(100);
     SimulatedBroker broker = fixture.listActiveReplicas().getFirst();
-    Broker instance = broker.findInstance().orElseThrow();
     broker.getMachine().getDisk().setHung(true);
 
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
+    broker.stopGracefully();
     fixture.runSeconds(15);
 
     assertThat(broker.getMachine().isProcessRunning()).isFalse();

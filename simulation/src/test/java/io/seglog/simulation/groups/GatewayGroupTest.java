@@ -145,7 +145,7 @@ class GatewayGroupTest {
     moveMember(gateway);
     assertThat(member.commitOffset(TOPIC, 2)).isEqualTo(Errors.NONE);
 
-    cluster.stopGracefully(gateway);
+    gateway.stopGracefully();
 
     cluster.simulator.runFor(Duration.ofSeconds(1));
     assertThat(member.commitOffset(TOPIC, 3)).isEqualTo(Errors.NOT_COORDINATOR);

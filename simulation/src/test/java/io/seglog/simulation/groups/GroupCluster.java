@@ -40,9 +40,7 @@ import io.seglog.protocol.message.WriteGroupState;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
-import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
-import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.ClusterProfile;
 import io.seglog.simulation.cluster.Sampler;
@@ -191,14 +189,6 @@ final class GroupCluster {
   OperationResult submitOperation(Operation.Builder operation) {
     return awaitValue(callback ->
         getControlLoop().router().submitOperation(operation.build(), TIMEOUT.toNanos(), callback));
-  }
-
-  /** Starts a shutdown that ends the process. */
-  void stopGracefully(SimulatedBroker broker) {
-    Broker instance = broker.findInstance().orElseThrow();
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
   }
 
   void runUntil(BooleanSupplier condition) {

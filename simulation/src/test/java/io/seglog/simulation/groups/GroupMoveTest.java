@@ -40,7 +40,7 @@ class GroupMoveTest {
     startGroups(8);
     assertUndisturbed(() -> {
       for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
-        cluster.stopGracefully(broker);
+        broker.stopGracefully();
         commitUntil(() -> !broker.getMachine().isProcessRunning());
         broker.startIfStopped();
         commitUntil(broker::isReady);

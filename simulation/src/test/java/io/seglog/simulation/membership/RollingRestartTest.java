@@ -3,13 +3,8 @@ package io.seglog.simulation.membership;
 import static io.seglog.simulation.fixture.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.runtime.Cancellable;
-import io.seglog.server.Broker;
-import io.seglog.server.operations.GracefulShutdown;
-import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -42,18 +37,7 @@ class RollingRestartTest {
             .scheduleRepeating(
                 TimeUnit.MILLISECONDS.toNanos(50), () -> topics.forEach(fixture::sendRecord));
 
-    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
-      Broker instance = broker.findInstance().orElseThrow();
-      fixture.<Empty>requireSuccess(callback ->
-          instance
-              .getEventLoop()
-              .execute(
-                  () -> GracefulShutdown.stopBroker(instance, () -> callback.accept(Result.DONE))));
-      broker.getMachine().killProcess();
-      fixture.runSeconds(2);
-      broker.startIfStopped();
-      fixture.awaitHealth();
-    }
+    fixture.restartBrokersInTurn();
     load.cancel();
     fixture.awaitAppends();
 

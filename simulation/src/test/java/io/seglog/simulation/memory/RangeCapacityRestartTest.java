@@ -4,14 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
 import io.seglog.client.consumer.ConsumerConfig;
-import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
-import io.seglog.server.Broker;
-import io.seglog.server.operations.GracefulShutdown;
-import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,18 +37,7 @@ class RangeCapacityRestartTest {
     fixture.awaitAppends();
     assertThat(fixture.appendFailures).isEmpty();
 
-    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
-      Broker instance = broker.findInstance().orElseThrow();
-      fixture.<Empty>requireSuccess(callback ->
-          instance
-              .getEventLoop()
-              .execute(
-                  () -> GracefulShutdown.stopBroker(instance, () -> callback.accept(Result.DONE))));
-      broker.getMachine().killProcess();
-      fixture.runSeconds(2);
-      broker.startIfStopped();
-      fixture.awaitHealth();
-    }
+    fixture.restartBrokersInTurn();
     fixture.runSeconds(15);
     topics.forEach(fixture::sendRecord);
     fixture.awaitAppends();

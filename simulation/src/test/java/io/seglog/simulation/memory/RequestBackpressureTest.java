@@ -5,9 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.limits.MemoryBudget;
-import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
-import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
@@ -127,16 +125,13 @@ class RequestBackpressureTest {
     String topic = "unacknowledged";
     fixture.createTopic(topic);
     SimulatedBroker leader = findLeader(topic);
-    Broker instance = leader.findInstance().orElseThrow();
     MemoryBudget.Reservation otherUse = reserveMemory(leader, BUDGET_BYTES);
     SimulatedKafkaClient producer = openConnection(leader);
     producer.sendRequest(createWideProduce(topic), 9);
     fixture.runSeconds(1);
     producer.close();
 
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, leader.getMachine()::killProcess));
+    leader.stopGracefully();
     fixture.runSeconds(20);
     otherUse.release();
     fixture.waitUntil(() -> leader.findInstance().isEmpty());

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.protocol.message.ManageBrokerRequest;
-import io.seglog.server.Broker;
-import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
@@ -158,7 +156,7 @@ class KafkaForwardingTest {
     sendValue(0, false);
     fixture.runSeconds(1);
     sendSlowBacklog();
-    stopGracefully(leader);
+    leader.stopGracefully();
     requireAllStoredInOrder();
   }
 
@@ -193,9 +191,9 @@ class KafkaForwardingTest {
     sendBacklog(2000);
     fixture.cluster.getBrokers().stream()
         .filter(broker -> !broker.equals(leader))
-        .forEach(KafkaForwardingTest::stopGracefully);
+        .forEach(SimulatedBroker::stopGracefully);
     fixture.runSeconds(5);
-    stopGracefully(leader);
+    leader.stopGracefully();
     fixture.runSeconds(60);
     fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
 
@@ -209,7 +207,7 @@ class KafkaForwardingTest {
     SimulatedBroker stopped = findUnusedBroker();
     sendSlowBacklog();
     sendBacklog(2000);
-    stopGracefully(stopped);
+    stopped.stopGracefully();
     fixture.waitUntil(() -> !stopped.getMachine().isProcessRunning());
     assertThat(topic.storedValues.size()).isLessThan(2000);
     requireAllStoredInOrder();
@@ -277,7 +275,7 @@ class KafkaForwardingTest {
     connection.pauseReading();
     sendSlowBacklog();
     if (isStop) {
-      stopGracefully(leader);
+      leader.stopGracefully();
     } else {
       fixture.cluster.getOperator().startAction(leader, ManageBrokerRequest.Action.DRAIN);
     }
@@ -365,15 +363,8 @@ class KafkaForwardingTest {
     assertAll(() -> assertThat(topic.storedValues).isEqualTo(sentValues));
   }
 
-  private static void stopGracefully(SimulatedBroker broker) {
-    Broker instance = broker.findInstance().orElseThrow();
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, broker.getMachine()::killProcess));
-  }
-
   private void stopAllBrokers(Duration timeout) {
-    fixture.cluster.getBrokers().forEach(KafkaForwardingTest::stopGracefully);
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::stopGracefully);
     fixture.simulator.runUntil(
         () ->
             fixture.cluster.getBrokers().stream()

@@ -8,8 +8,6 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.simulated.SimulatedDisk;
-import io.seglog.server.Broker;
-import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
@@ -61,11 +59,8 @@ class TwoCopyFailureTest {
   void stopsGracefully(int replicaIndex) {
     appendWithoutFollower();
     SimulatedBroker stopped = replicas.get(replicaIndex);
-    Broker instance = stopped.findInstance().orElseThrow();
     assertThat(fixture.getHealth().getStopBlockersMap()).containsKey(stopped.getId());
-    instance
-        .getEventLoop()
-        .execute(() -> GracefulShutdown.stopBroker(instance, stopped.getMachine()::killProcess));
+    stopped.stopGracefully();
     for (int count = 0; count < 20; count++) {
       assertAppendWithin(Duration.ofMillis(500));
       fixture.simulator.runFor(Duration.ofMillis(200));
