@@ -1,6 +1,6 @@
-# Review of the code for release 0.2
+# Reviews of the code for releases 0.2 and 0.4
 
-A fresh reading of the code added since 0.1, made by a model that wrote none of it. A finding says whether it was run or only read.
+All sections but the last are a fresh reading of the code added since 0.1, made by a model that wrote none of it. A finding says whether it was run or only read.
 
 ## The read lease let one shard stall other topics
 
@@ -74,3 +74,58 @@ duplicated code, nine were identical text, each of at most 11 lines of test setu
 | A punched hole reads as zeros, and needs `FALLOC_FL_KEEP_SIZE`. | fallocate(2) | It agrees. Holes are whole blocks, and are punched only once the deletes are durable. |
 | A rename or a new file needs a sync of its directory, and a move between directories of both. | Each caller of `renameFile`, by reading | Each syncs. |
 | The regions of a direct read stay aligned when `BadSectorMaskingFile` bisects them. | The code, by reading | They are split at block boundaries. |
+
+## Release 0.4: mechanisms without an owner
+
+A model-run review of 0.3 found three mechanisms with several implementations each, and proposed one owner for each. One was merged. The rejected merges were judged by reading, and none was built.
+
+### Pauses
+
+Five tasks compared the times of their runs, each in its own way, and two of the classes had the same name. All now use `PauseDetector` in `runtime`.
+
+| Observer | A pause is a gap above | Consequence |
+|---|---|---|
+| `MembershipService` | Two gossip ticks | `LocalHealth` raises its multiplier. |
+| `OutageWitness` | 1 s | The replica cannot say that it saw its quorum end. |
+| `PauseBacklog` | 1.5 s | Kafka requests that are read in the next 2 s count as sent before the pause. |
+| `CoordinatorUptime` | 4 s | Members get a whole session timeout, and the group checks its claim. |
+| `Ticker` | The read lease | The loop serves no read under a lease from its local replicas for one more lease period. |
+
+The proposal was one monitor per event loop. Each observer has its own instance instead. `Ticker` and `OutageWitness` ask whether their own timer ran, because their timeouts count its runs,
+and a loop that accepts connections can still have an overdue timer. A shared time of the last run would hide that from two safety checks. A shared monitor would also need a timer that never stops, while `Ticker` stops on an idle loop.
+Sharing is right for the groups of a coordinator: each had a timer of 1 s, and now all have one. Its effect on CPU time was not measured.
+
+### Late requests
+
+The proposal was one origin type and one comparison. The checks have different evidence, so they stay apart, with one owner per kind of request:
+
+| Request | Evidence | Collected by | Refused by |
+|---|---|---|---|
+| A native change | The caller answers a ping with its timeout. | `SenderCheck` | `SenderCheck`, and for a topic also `LateChangeGuard` |
+| A Kafka topic change | The earliest send time on its connection, converted to the shard leader's clock | `SendTimeBound`, `PauseBacklog`, `LateChangeCheck` | `LateChangeGuard`, against the topic's changes |
+| An offset change from outside a group | The earliest send time, on the coordinator's clock | Each request carries a `CommitSendTime`. | `CommitOrder`, against the group's writes |
+| A member's request | The order of the member's connections | The connection's start, through `ConnectionSendTimes` on a gateway | `MemberConnections`, `MemberCommitOrder` |
+
+What they share is one subtraction. A common type would let a time on one broker's clock reach a comparison on another's. [Late changes](late-changes.md) explains why the TCP check replaced none of them.
+`ChangeFence` and `FencedCall` became `LateChangeGuard` and `LateChangeCheck`, because they fence nothing. `MembershipFence` and `GenerationFences` compare epochs, and keep their names.
+
+### Relays
+
+| Class | Purpose | Intermediate broker | When it is used |
+|---|---|---|---|
+| `RelayRoute` | Fewer connections and requests per shard | The same one for a whole rack | In normal operation of a large cluster |
+| `BrokerRelay` | A cut link to any broker | Any live broker, tried in turn | After a failed call, a failed ping and a successful relayed ping |
+| `ForwardedLeaderRoute` | A cut link to a shard's leader | A voter that has just named that leader | After a failed call, without a probe, and also if gossip has the leader as dead |
+
+The first is aggregation, not routing around a fault. The last could be replaced by `BrokerRelay`, which would save about 140 lines. That was rejected for two reasons. `BrokerRelay` probes no broker that gossip has as dead,
+which a leader behind a cut link can be. And its direct ping can take 2 s, which would precede the first forwarded seal. Removing either limit would make every failed call to a dead broker start probes, in the middle of an outage.
+
+### Other changes
+
+| Finding | Change |
+|---|---|
+| `ClassicMembership` had 636 lines and three jobs, and `HealthReport` also described single ranges. | `ClassicAssignmentMonitor`, `ClassicAssignmentSender` and `RangeProblems` |
+| `RangeLeaderStateMachine` (850 lines), `KafkaConnection` (619), `RetryQueue` (594), `ProducerTable` (566) and `MembershipService` (563) are the longest files. | None. Each is one object's state, and the first four are on the append path, where a split needs a measurement. |
+| `ArchitectureTest` ran in `system-tests`, which follows the simulations. | It runs in `cli`, which does not depend on them. |
+| Of the 40 longest matches of a search for duplicated code, 33 matched only by shape, such as option declarations and constructors. | Merged: the copies in `AppendOptions`, the setup of the team tests, and the graceful stops and rolling restarts of simulated brokers. The getters of `RemoteRange` and `RangeView` read fields of unrelated classes, and stay. |
+| A search of the bytecode found nine methods and constructors without a caller in the product. | Deleted. Every setting and protobuf message is referenced. |
