@@ -3,16 +3,25 @@ package io.seglog.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.Result;
+import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.Disk.OpenOption;
+import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.UnsyncedDataPolicy;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Log files of large chunks, which grow to four times {@link #FILE_BYTES} and are never sorted. */
@@ -290,6 +299,61 @@ final class BulkFileTest {
       }
       assertThat(fixture.store.getSegmentCount()).isGreaterThanOrEqualTo(2);
     }
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateFuzzSeeds")
+  void returnsNoWrongBatchAfterRandomDamage(long seed) throws IOException {
+    fixture = openStore(seed);
+    appendRounds(2 * ROUNDS_PER_FILE, true);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+    assertThat(fixture.getMetric("bulk_files")).isPositive();
+    Map<SegmentId, byte[]> expectedContents = new HashMap<>();
+    for (StoredSegment segment : fixture.store.listSegments()) {
+      expectedContents.put(segment.getSegmentId(), fixture.readSegment(segment).getValue());
+    }
+    fixture.closeStore();
+    RandomGenerator random = fixture.simulator.getRandom();
+    for (String path : fixture.disk.listFiles()) {
+      if (path.matches(".*[.](log|index)") && random.nextBoolean()) {
+        damageFileEnd(path, random);
+      }
+    }
+
+    Result<SegmentStore> opened = fixture.tryOpenStore();
+
+    if (opened.isFailure()) {
+      assertThat(opened.getFailure().getCode()).isEqualTo(ErrorCode.DATA_DAMAGED);
+      return;
+    }
+    fixture.store = opened.getValue();
+    expectedContents.forEach((segmentId, expected) -> {
+      StoredSegment segment = fixture.store.findSegment(segmentId);
+      Result<byte[]> actual = fixture.readSegment(segment);
+      assertThat(
+              actual.hasErrorCode(ErrorCode.DATA_DAMAGED)
+                  || Arrays.equals(actual.getValue(), expected))
+          .as("whether segmentId=%s is intact or reported as damaged", segmentId)
+          .isTrue();
+    });
+  }
+
+  static LongStream generateFuzzSeeds() {
+    return LongStream.range(0, Integer.getInteger("seglog.fuzz.rounds", 3000) / 200);
+  }
+
+  /** Prefers the end, which has the supplement, and the starts of blocks, which have headers. */
+  private void damageFileEnd(String path, RandomGenerator random) throws IOException {
+    long sizeBytes;
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      sizeBytes = file.getSizeBytes();
+    }
+    long position = sizeBytes - (long) Math.pow((double) sizeBytes, random.nextDouble(0.5, 1));
+    fixture.disk.flipBit(
+        path,
+        random.nextBoolean()
+            ? position
+            : Math.min(position, (position & -Disk.BLOCK_SIZE_BYTES) + random.nextInt(64)));
   }
 
   private static StoreFixture openStore(long seed) {

@@ -57,6 +57,7 @@ final class FileParsersTest {
         List.of(
             () -> parseCatalog(2, input),
             () -> parseCatalog(3, input),
+            () -> parseCatalog(4, input),
             () -> parseDataFile(contents),
             () -> parseIndexFile(contents));
     for (DiskWorker.Task parser : parsers) {

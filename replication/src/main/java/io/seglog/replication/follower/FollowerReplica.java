@@ -125,10 +125,11 @@ final class FollowerReplica {
 
   /** Stores the next batch, and returns its write sequence. */
   long appendBatch(BatchView batch, Ticker ticker) {
-    if (batch.getBaseOffset() != stored.getEndOffset()) {
+    if (batch.getBaseOffset() != stored.getEndOffset() || batch.getOffsetCount() < 1) {
       throw new MalformedDataException(
-          "segmentId=%s: batch has baseOffset=%d; expected %d"
-              .formatted(segmentId, batch.getBaseOffset(), stored.getEndOffset()));
+          "segmentId=%s: a batch with baseOffset=%d and offsetCount=%d cannot follow endOffset=%d"
+              .formatted(
+                  segmentId, batch.getBaseOffset(), batch.getOffsetCount(), stored.getEndOffset()));
     }
     lastWriteTick = ticker.getTick();
     producers.recordBatch(batch, ticker.getSeconds());

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads configuration files, which are UTF-8 with or without a byte order mark. */
 public final class SettingsFile {
   private static final Pattern INVISIBLE_CHARACTER =
-      Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}&&[^ ]]");
+      Pattern.compile("[\\p{Z}\\p{Cc}\\p{Cf}\\p{Cs}&&[^ ]]");
 
   private SettingsFile() {}
 

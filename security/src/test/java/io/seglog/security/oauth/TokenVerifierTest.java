@@ -2,6 +2,7 @@ package io.seglog.security.oauth;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
@@ -248,6 +249,44 @@ class TokenVerifierTest {
     String token = Base64URL.encode(header) + "." + encodeJson(CLAIMS) + "." + "A".repeat(86);
     assertThat(describeResult(token)).startsWith("the token");
     assertThat(describeResult(new String(header, UTF_8))).startsWith("the token");
+  }
+
+  @MethodSource("listSeedClaims")
+  @FuzzTest
+  void acceptsOrRefusesAnySignedClaims(byte[] claims) throws JOSEException {
+    assertThat(describeResult(signToken(key, new String(claims, UTF_8))))
+        .containsPattern("^the token| for PT\\d");
+  }
+
+  static Stream<byte[]> listSeedClaims() {
+    return Stream.of(
+            CLAIMS,
+            CLAIMS.replace("1100", "1e400,'nbf':-9223372036854775808"),
+            CLAIMS.replace("1100", "9223372036854775807"),
+            CLAIMS.replace("'seglog'", "[null,1,'seglog']"),
+            "null",
+            "{'team':" + "[".repeat(8000))
+        .map(claims -> claims.getBytes(UTF_8));
+  }
+
+  @MethodSource("listSeedKeySets")
+  @FuzzTest
+  void loadsOrRefusesAnyKeySet(byte[] keySet) throws JOSEException {
+    publishedText = new String(keySet, UTF_8);
+    pollAfterSeconds(300);
+
+    assertThatCode(() -> verifyToken(signToken(key, CLAIMS))).doesNotThrowAnyException();
+  }
+
+  static Stream<byte[]> listSeedKeySets() throws JOSEException {
+    return Stream.of(
+            new JWKSet(createKey("first")).toString(),
+            "{'keys':[{'kty':'RSA','kid':'first','n':'AQAB','e':'AQAB','x5c':['']}]}",
+            "{'keys':[{'kty':'EC','kid':'first','crv':'P-256','x':'','y':''}]}",
+            "{'keys':[null,1,{'kty':'oct','k':''}]}",
+            "null",
+            "{'keys':" + "[".repeat(12_000))
+        .map(keySet -> keySet.replace('\'', '"').getBytes(UTF_8));
   }
 
   static Stream<byte[]> listSeedHeaders() {

@@ -1,12 +1,13 @@
 package io.seglog.simulation.fuzz;
 
+import static io.seglog.simulation.fuzz.FuzzInputs.FUZZED_TOPIC;
+import static io.seglog.simulation.fuzz.FuzzInputs.NUMBERS;
+import static io.seglog.simulation.fuzz.FuzzInputs.ROUND_COUNT;
+import static io.seglog.simulation.fuzz.FuzzInputs.STRINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.groups.statemachine.TopicUuids;
 import io.seglog.simulation.SimulatedKafkaClient;
-import io.seglog.simulation.cluster.Sampler;
-import io.seglog.simulation.cluster.SimulatedBroker;
-import io.seglog.simulation.fixture.ClusterFixture;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,41 +30,9 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
 /** Sends random requests of every advertised API and version, some of them with damaged bytes. */
-class KafkaFuzzTest {
-  private static final int ROUND_COUNT = Integer.getInteger("seglog.fuzz.rounds", 3000);
+class KafkaFuzzTest extends FuzzTestBase {
   private static final int REQUESTS_PER_CONNECTION = 3;
-  private static final String FUZZED_TOPIC = "fuzzed";
-  private static final List<String> STRINGS =
-      List.of(
-          FUZZED_TOPIC,
-          FUZZED_TOPIC,
-          FUZZED_TOPIC,
-          "",
-          "consumer",
-          "retention.ms",
-          "1",
-          "(\n",
-          "x".repeat(300));
-  private static final List<Long> NUMBERS =
-      List.of(
-          0L,
-          0L,
-          0L,
-          0L,
-          1L,
-          1L,
-          -1L,
-          -1L,
-          2L,
-          -2L,
-          10_000L,
-          (long) Integer.MAX_VALUE,
-          (long) Integer.MIN_VALUE,
-          Long.MAX_VALUE,
-          Long.MIN_VALUE);
 
-  private final ClusterFixture fixture = new ClusterFixture(3, settings -> settings);
-  private final Sampler sampler = fixture.cluster.getSampler();
   private final List<Uuid> topicIds =
       List.of(
           TopicUuids.toUuid(fixture.createTopic("selected-by-id").getTopicId()),
@@ -72,9 +41,7 @@ class KafkaFuzzTest {
 
   @Test
   void survivesRandomRequests() {
-    fixture.appendRecords(20);
     fixture.createTopic(FUZZED_TOPIC);
-    fixture.simulator.getNetwork().setMalformedDataExpected(true);
     var apis =
         new ArrayList<>(
             ((ApiVersionsResponseData) openConnection().callApi(new ApiVersionsRequestData(), 0))
@@ -90,12 +57,6 @@ class KafkaFuzzTest {
       }
     }
 
-    fixture.runSeconds(60);
-    fixture.appendRecords(20);
-    fixture.verifyRecords(ClusterFixture.TOPIC);
-    assertThat(fixture.cluster.getHistory().getViolations()).isEmpty();
-    assertThat(fixture.cluster.getBrokers()).allMatch(SimulatedBroker::isReady);
-    assertThat(fixture.sumCounter("shard_replica_failures")).isZero();
     assertThat(answeredKeys).hasSameSizeAs(apis);
   }
 
@@ -122,7 +83,7 @@ class KafkaFuzzTest {
   private SimulatedKafkaClient openConnection() {
     return new SimulatedKafkaClient(
         fixture.cluster,
-        fixture.client.getEnvironment(),
+        environment,
         sampler.drawElement(fixture.cluster.getBrokers()),
         sampler.drawElement(List.of(SimulatedKafkaClient.JAVA, "librdkafka", "other")));
   }

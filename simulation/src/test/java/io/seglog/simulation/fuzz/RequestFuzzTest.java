@@ -1,0 +1,146 @@
+package io.seglog.simulation.fuzz;
+
+import static io.seglog.simulation.fuzz.FuzzInputs.FUZZED_TOPIC;
+import static io.seglog.simulation.fuzz.FuzzInputs.ROUND_COUNT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.seglog.protocol.ClientMethods;
+import io.seglog.protocol.GroupMethods;
+import io.seglog.protocol.MessageType;
+import io.seglog.protocol.OperatorMethods;
+import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TransactionMethods;
+import io.seglog.protocol.message.ApplyOutcomesRequest;
+import io.seglog.protocol.message.BeginTransactionRequest;
+import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.CommitOffsetsRequest;
+import io.seglog.protocol.message.CompareSegmentsRequest;
+import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.FetchAccessRequest;
+import io.seglog.protocol.message.ForwardedGroupRequest;
+import io.seglog.protocol.message.Hello;
+import io.seglog.protocol.message.InspectRangeRequest;
+import io.seglog.protocol.message.ListProducersRequest;
+import io.seglog.protocol.message.ListTransactionsRequest;
+import io.seglog.protocol.message.LoadGroupRequest;
+import io.seglog.protocol.message.MeasureBrokersRequest;
+import io.seglog.protocol.message.RangeWatchRequest;
+import io.seglog.protocol.message.RecoverShardRequest;
+import io.seglog.protocol.message.RegisterParticipantsRequest;
+import io.seglog.protocol.message.ReportSlowLinkRequest;
+import io.seglog.protocol.message.ResumeLinkRequest;
+import io.seglog.protocol.message.RetriedSend;
+import io.seglog.protocol.message.ScanProducersRequest;
+import io.seglog.protocol.message.ShardInventoryRequest;
+import io.seglog.protocol.message.SurveyShardRequest;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionalIdNotice;
+import io.seglog.runtime.rpc.Endpoint;
+import io.seglog.runtime.rpc.RpcNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Sends well-formed native requests with random fields, to the control loop and a data loop. */
+class RequestFuzzTest extends FuzzTestBase {
+  /** A valid one of these affects every topic. */
+  private static final Set<MessageType> EXCLUDED_TYPES =
+      EnumSet.of(MessageType.MANAGE_BROKER, MessageType.CHANGE_CLUSTER_SETTINGS);
+
+  /** The other peer requests change replicas or shards, which trust their sender. */
+  private static final Map<MessageType, Message> PEER_REQUESTS =
+      Map.ofEntries(
+          Map.entry(MessageType.REPORT_SLOW_LINK, ReportSlowLinkRequest.getDefaultInstance()),
+          Map.entry(MessageType.MEASURE_BROKERS, MeasureBrokersRequest.getDefaultInstance()),
+          Map.entry(MessageType.FETCH_ACCESS, FetchAccessRequest.getDefaultInstance()),
+          Map.entry(MessageType.LIST_COMMIT_OFFSETS, CommitOffsetsRequest.getDefaultInstance()),
+          Map.entry(MessageType.INSPECT_RANGE, InspectRangeRequest.getDefaultInstance()),
+          Map.entry(MessageType.SURVEY_SHARD, SurveyShardRequest.getDefaultInstance()),
+          Map.entry(MessageType.RUN_SHARD_RECOVERY, RecoverShardRequest.getDefaultInstance()),
+          Map.entry(MessageType.LIST_SHARD_INVENTORY, ShardInventoryRequest.getDefaultInstance()),
+          Map.entry(MessageType.SCAN_PRODUCERS, ScanProducersRequest.getDefaultInstance()),
+          Map.entry(
+              MessageType.REGISTER_PARTICIPANTS, RegisterParticipantsRequest.getDefaultInstance()),
+          Map.entry(MessageType.APPLY_OUTCOMES, ApplyOutcomesRequest.getDefaultInstance()),
+          Map.entry(MessageType.BEGIN_TRANSACTION, BeginTransactionRequest.getDefaultInstance()),
+          Map.entry(MessageType.LIST_PRODUCERS, ListProducersRequest.getDefaultInstance()),
+          Map.entry(
+              MessageType.ANNOUNCE_TRANSACTIONAL_ID, TransactionalIdNotice.getDefaultInstance()),
+          Map.entry(
+              MessageType.LIST_LOCAL_TRANSACTIONS, ListTransactionsRequest.getDefaultInstance()),
+          Map.entry(MessageType.LIST_PARTICIPANT_HINTS, TransactionKey.getDefaultInstance()),
+          Map.entry(MessageType.RESUME_LINK, ResumeLinkRequest.getDefaultInstance()),
+          Map.entry(MessageType.COMPARE_SEGMENTS, CompareSegmentsRequest.getDefaultInstance()),
+          Map.entry(MessageType.ANNOUNCE_RETRIED_SEND, RetriedSend.getDefaultInstance()),
+          Map.entry(MessageType.WATCH_RANGE, RangeWatchRequest.getDefaultInstance()),
+          Map.entry(MessageType.FORWARD_GROUP_REQUEST, ForwardedGroupRequest.getDefaultInstance()),
+          Map.entry(MessageType.LOAD_GROUP, LoadGroupRequest.getDefaultInstance()));
+
+  @Test
+  void survivesRandomClientRequests()
+      throws IllegalAccessException, InvalidProtocolBufferException {
+    var prototypes = new EnumMap<MessageType, Message>(MessageType.class);
+    for (Class<?> holder :
+        List.of(
+            ClientMethods.class,
+            GroupMethods.class,
+            OperatorMethods.class,
+            TransactionMethods.class)) {
+      for (var field : holder.getFields()) {
+        if (field.get(null) instanceof RpcMethod<?, ?> method && !method.type().isBrokerOnly()) {
+          prototypes.put(method.type(), (Message) method.requestParser().parseFrom(new byte[0]));
+        }
+      }
+    }
+    prototypes.keySet().removeAll(EXCLUDED_TYPES);
+
+    sendRequests(new RpcNode(environment, Hello.getDefaultInstance()), prototypes);
+  }
+
+  @Test
+  void survivesRandomPeerRequests() throws InvalidProtocolBufferException {
+    sendRequests(createPeerNode(), new EnumMap<>(PEER_REQUESTS));
+  }
+
+  private void sendRequests(RpcNode rpc, Map<MessageType, Message> prototypes)
+      throws InvalidProtocolBufferException {
+    TopicId topicId = TopicId.fromKey(fixture.createTopic(FUZZED_TOPIC).getTopicId());
+    var requests = new FuzzInputs(sampler, List.of(topicId.toKey(), topicId.getRangeId(0).toKey()));
+    var types = new ArrayList<>(prototypes.keySet());
+    Set<MessageType> servedTypes = EnumSet.noneOf(MessageType.class);
+    for (int round = 0; round < ROUND_COUNT / 4; round++) {
+      MessageType type =
+          sampler.drawBoolean(0.3) && types.contains(MessageType.METADATA)
+              ? MessageType.METADATA
+              : sampler.drawElement(types);
+      Message request = requests.drawMessage(prototypes.get(type));
+      BrokerInfo broker = getContext(sampler.drawElement(fixture.cluster.getBrokers())).info();
+      // Empty keeps the fields of any message as unknown ones.
+      var method = new RpcMethod<>(type, Empty.parser(), Empty.parser());
+      for (Endpoint endpoint :
+          List.of(Endpoint.ofControlLoop(broker), Endpoint.ofDataLoop(broker, 0))) {
+        rpc.callOnNewChannel(
+            endpoint,
+            method,
+            Empty.parseFrom(request.toByteString()),
+            Duration.ofSeconds(1).toNanos(),
+            result -> {
+              if (result.isSuccess() || !result.getFailure().getMessage().contains("not served")) {
+                servedTypes.add(type);
+              }
+            });
+      }
+      assertThatCode(this::runRound).as(() -> type + " " + request).doesNotThrowAnyException();
+    }
+    assertThat(servedTypes).containsAll(types);
+  }
+}
