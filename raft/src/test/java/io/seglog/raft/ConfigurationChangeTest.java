@@ -61,7 +61,7 @@ class ConfigurationChangeTest {
     assertThat(leader.acceptsProposals()).isTrue();
   }
 
-  /** M1: two changes in flight produce disjoint quorums. */
+  /** Guards against this: two changes in flight produce disjoint quorums. */
   @Test
   void refusesSecondChangeUntilFirstIsCommitted() {
     var group = new TestGroup("ABCDE");
@@ -72,7 +72,10 @@ class ConfigurationChangeTest {
     assertThat(group.changeConfiguration('A', "AB", Configurations::removeMember, 'D')).isTrue();
   }
 
-  /** M1: a new leader ignores a change in its log, or makes another before its first commit. */
+  /**
+   * Guards against this: a new leader ignores a change in its log, or makes another before its
+   * first commit.
+   */
   @Test
   void newLeaderCompletesInheritedChangeBeforeItAcceptsAnother() {
     var group = new TestGroup("ABCDE");

@@ -59,7 +59,10 @@ class LogReplicationTest {
     assertThat(group.committedEntries).doesNotContain("earlier");
   }
 
-  /** M2: a follower keeps a conflicting suffix beside a snapshot, and receives it endlessly. */
+  /**
+   * Guards against this: a follower keeps a conflicting suffix beside a snapshot, and receives it
+   * endlessly.
+   */
   @Test
   void snapshotInsideConflictingSuffixReplacesLogInOneTransfer() {
     TestGroup group = createGroupWithConflictingSuffixOnA();
@@ -70,7 +73,7 @@ class LogReplicationTest {
     assertThat(group.eventCounts).containsEntry(RaftEvent.SNAPSHOTS_INSTALLED, 1L);
   }
 
-  /** M3: after a crash between two writes, the state and its index disagree. */
+  /** Guards against this: after a crash between two writes, the state and its index disagree. */
   @ParameterizedTest(name = "completedWriteCount={0}")
   @ValueSource(ints = {0, 1, 2, 3})
   void convergesAfterCrashAtEachWriteOfSnapshotInstallation(int completedWriteCount) {

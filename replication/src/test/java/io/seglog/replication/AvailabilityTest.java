@@ -48,7 +48,7 @@ final class AvailabilityTest {
     assertThat(producer.getErrorCodes()).isEmpty();
   }
 
-  /** D6: the leader's disk hangs while its heartbeats continue. */
+  /** The leader's disk hangs while its heartbeats continue. */
   @Test
   void handsOverWhenLeaderDiskHangs() {
     leader.getDisk().setHung(true);
@@ -94,7 +94,7 @@ final class AvailabilityTest {
         .isTrue();
   }
 
-  /** R1: a process that was paused declares its healthy peers failed. */
+  /** Guards against this: a process that was paused declares its healthy peers failed. */
   @Test
   void pauseOfAllBrokersCausesNoSeal() {
     cluster.listBrokers().forEach(broker -> broker.setPaused(true));
@@ -104,7 +104,9 @@ final class AvailabilityTest {
     assertThat(cluster.getShard().listSegments(rangeId)).hasSize(1);
   }
 
-  /** R1: one follower's suspicion fences a leader that the other follower can hear. */
+  /**
+   * Guards against this: one follower's suspicion fences a leader that the other follower can hear.
+   */
   @Test
   void oneFollowerCannotDeposeLiveLeader() {
     cluster.blockLink(leader, follower);

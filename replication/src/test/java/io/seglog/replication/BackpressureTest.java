@@ -26,7 +26,10 @@ final class BackpressureTest {
   private final ByteBuf batch = createBatch(BatchView.NO_PRODUCER_ID, -1, 32_000);
   private final List<Result<Long>> results = new ArrayList<>();
 
-  /** S7: the buffers for a third replica escape backpressure, and exhaust the leader's memory. */
+  /**
+   * Guards against this: the buffers for a third replica escape backpressure, and exhaust the
+   * leader's memory.
+   */
   @Test
   void holdsLinkOfPausedFollowerAtByteLimit() {
     cluster.getBroker(1).setPaused(true);

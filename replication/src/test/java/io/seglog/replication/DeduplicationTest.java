@@ -26,7 +26,7 @@ final class DeduplicationTest extends ActiveSegmentFixture {
     POWER_LOSS
   }
 
-  /** P1: after a leader change, a retry is refused or stored again. */
+  /** Guards against this: after a leader change, a retry is refused or stored again. */
   @ParameterizedTest
   @EnumSource
   void retriesOfLastFiveBatchesGetOriginalOffsets(SegmentChange change) {
@@ -44,7 +44,10 @@ final class DeduplicationTest extends ActiveSegmentFixture {
     assertThat(cluster.readLabels(rangeId)).isEqualTo(listLabels(8));
   }
 
-  /** P2: the first pipelined batch is refused, and the second is accepted without it. */
+  /**
+   * Guards against this: the first pipelined batch is refused, and the second is accepted without
+   * it.
+   */
   @Test
   void unknownProducerMustStartAtSequenceZero() {
     RangeId newRangeId = cluster.createRange();
@@ -55,7 +58,9 @@ final class DeduplicationTest extends ActiveSegmentFixture {
         .isTrue();
   }
 
-  /** P2: batches that are pipelined while the range opens are reordered or refused. */
+  /**
+   * Guards against this: batches that are pipelined while the range opens are reordered or refused.
+   */
   @Test
   void storesBatchesPipelinedAfterCreationInOrder() {
     RangeId newRangeId = cluster.createRange();
@@ -67,7 +72,7 @@ final class DeduplicationTest extends ActiveSegmentFixture {
     assertThat(results).extracting(Result::getValue).containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
-  /** P3: a retry is acknowledged although its original is not durable. */
+  /** Guards against this: a retry is acknowledged although its original is not durable. */
   @Test
   void acknowledgesRetryOnlyAfterOriginalCommits() {
     setFollowerDisksHung(true);
@@ -81,7 +86,7 @@ final class DeduplicationTest extends ActiveSegmentFixture {
     assertThat(retryResults).extracting(Result::getValue).containsExactly(1L);
   }
 
-  /** P3: the original fails, and its retry is discarded as a duplicate. */
+  /** Guards against this: the original fails, and its retry is discarded as a duplicate. */
   @Test
   void storesRetryOfBatchThatTheSealExcluded() {
     setFollowerDisksHung(true);
@@ -94,7 +99,7 @@ final class DeduplicationTest extends ActiveSegmentFixture {
     assertThat(cluster.readLabels(rangeId)).isEqualTo(listLabels(2));
   }
 
-  /** P4: single-use producer ids exhaust the heap. */
+  /** Guards against this: single-use producer ids exhaust the heap. */
   @Test
   void throttlesNewProducersAtByteLimitUntilIdleOnesAreEvicted() {
     var limited =

@@ -51,7 +51,7 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(first.getReplication().getActiveReplicaCount()).isZero();
   }
 
-  /** S2: two replies of "absent" seal the segment short. */
+  /** Guards against this: two replies of "absent" seal the segment short. */
   @ParameterizedTest(name = "wiped={0}")
   @ValueSource(booleans = {false, true})
   void restartedReplicaDoesNotCountAsOriginal(boolean wiped) {
@@ -78,7 +78,10 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(cluster.awaitSeal(segmentId)).isEqualTo(2);
   }
 
-  /** S1: a fence is lost, and the old leader reaches a quorum after the end was chosen. */
+  /**
+   * Guards against this: a fence is lost, and the old leader reaches a quorum after the end was
+   * chosen.
+   */
   @Test
   void oneFenceReplyDoesNotSuffice() {
     cluster.getShard().setAccess(leader.getId(), TestShard.Access.UNREACHABLE);
@@ -123,7 +126,10 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(cluster.awaitSeal(segmentId)).isEqualTo(2);
   }
 
-  /** S6: a leader reports success for an entry that lies beyond the end that it has proposed. */
+  /**
+   * Guards against this: a leader reports success for an entry that lies beyond the end that it has
+   * proposed.
+   */
   @Test
   void leaderDoesNotAcknowledgeAfterProposingSeal() {
     LeaderRange range = leader.loadRange(rangeId).getValue();
@@ -156,7 +162,7 @@ final class SealSafetyTest extends ActiveSegmentFixture {
         .matches(result -> result.hasErrorCode(ErrorCode.OUTCOME_UNKNOWN));
   }
 
-  /** S3: recovery waits for the reply of a replica that hangs. */
+  /** Guards against this: recovery waits for the reply of a replica that hangs. */
   @Test
   void sealsWithoutWaitingForPausedReplica() {
     leader.setPaused(true);
@@ -164,7 +170,7 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(cluster.isSealed(segmentId)).isTrue();
   }
 
-  /** S4: deleting a segment removes its fence, and the old leader recreates it. */
+  /** Guards against this: deleting a segment removes its fence, and the old leader recreates it. */
   @Test
   void deletedSegmentStaysFenced() {
     cluster.isolateBroker(leader);
@@ -181,7 +187,7 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(first.getStoredEndOffset(segmentId)).isEqualTo(-1);
   }
 
-  /** S4: the fence arrives before the segment does. */
+  /** The fence arrives before the segment does. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void remembersFenceOfSegmentThatWasNeverOpened(int fencedBrokerId) {
@@ -198,7 +204,10 @@ final class SealSafetyTest extends ActiveSegmentFixture {
     assertThat(fenced.getMetric("replication_fenced_opens")).isEqualTo(1);
   }
 
-  /** S5: a stored append times out, two seals disagree about it, and the retry is stored again. */
+  /**
+   * Guards against this: a stored append times out, two seals disagree about it, and the retry is
+   * stored again.
+   */
   @Test
   void timedOutAppendAppearsOnceWhenSealsCompete() {
     cluster.getShard().setAccess(leader.getId(), TestShard.Access.UNREACHABLE);
@@ -217,7 +226,7 @@ final class SealSafetyTest extends ActiveSegmentFixture {
         .isEqualTo(2);
   }
 
-  /** K5: a deposed leader reports a stale latest offset. */
+  /** Guards against this: a deposed leader reports a stale latest offset. */
   @Test
   void deposedLeaderDoesNotConfirmCommitOffset() {
     LeaderRange range = leader.loadRange(rangeId).getValue();

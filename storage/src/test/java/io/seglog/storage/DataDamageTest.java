@@ -14,8 +14,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * D2: damage to synced data is mistaken for a torn tail and truncated, or is served. In these tests
- * each frame is one block, and its first chunk belongs to segment 0.
+ * Guards against this: damage to synced data is mistaken for a torn tail and truncated, or is
+ * served. In these tests each frame is one block, and its first chunk belongs to segment 0.
  */
 final class DataDamageTest {
   private static final int HEADER_INDEX = 22;

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class DiskFaultTest {
   private final StoreFixture fixture = new StoreFixture(1).openStore();
 
-  /** D1: a synced file disappears if its directory entry was not synced. */
+  /** A synced file disappears if its directory entry was not synced. */
   @ParameterizedTest
   @EnumSource(UnsyncedDataPolicy.class)
   void keepsDurableBatchesAfterPowerLossAtEveryPositionOfLogFile(UnsyncedDataPolicy policy) {
@@ -41,7 +41,7 @@ final class DiskFaultTest {
     }
   }
 
-  /** D1: after a process kill, unsynced bytes are readable, and a power loss then drops them. */
+  /** After a process kill, unsynced bytes are readable, and a power loss then drops them. */
   @Test
   void syncsUnsyncedFrameBeforeReportingIt() {
     fixture.appendRounds(1, 1, 100);
@@ -55,7 +55,7 @@ final class DiskFaultTest {
     fixture.openStore().assertContents(0, 2);
   }
 
-  /** D3: a failed fsync that is retried can succeed although the data is gone. */
+  /** A failed fsync that is retried can succeed although the data is gone. */
   @Test
   void reportsNothingDurableAfterWriteError() {
     fixture.appendRounds(50, 1, 500);
@@ -76,7 +76,7 @@ final class DiskFaultTest {
     assertThat(fixture.openStore().getSegment(0).getEndOffset()).isBetween(50L, 51L);
   }
 
-  /** D3: a read error is neither data nor damage. */
+  /** A read error is neither data nor damage. */
   @Test
   void stopsAfterReadError() {
     fixture.appendRounds(50, 1, 500);
@@ -113,7 +113,7 @@ final class DiskFaultTest {
     fixture.assertContents(0, 200);
   }
 
-  /** D3: a pack file whose rename may have succeeded must not be followed by a different one. */
+  /** A pack file whose rename may have succeeded must not be followed by a different one. */
   @Test
   void stopsIfErrorLeavesUnusedPackFile() {
     int stoppedCount = 0;
@@ -131,7 +131,10 @@ final class DiskFaultTest {
     assertThat(stoppedCount).isPositive();
   }
 
-  /** D4: a checkpoint passes data that is not yet durable elsewhere, or names a removed file. */
+  /**
+   * Guards against this: a checkpoint passes data that is not yet durable elsewhere, or names a
+   * removed file.
+   */
   @ParameterizedTest
   @EnumSource(UnsyncedDataPolicy.class)
   void losesNothingAtAnyStepOfCheckpointAndCleaning(UnsyncedDataPolicy policy) {
@@ -155,7 +158,7 @@ final class DiskFaultTest {
     }
   }
 
-  /** D6: the disk hangs without an error while the process keeps running. */
+  /** The disk hangs without an error while the process keeps running. */
   @Test
   void reportsHungDiskAndBacklogUntilCommitCompletes() {
     List<Health> reportedHealth = recordHealthChanges();

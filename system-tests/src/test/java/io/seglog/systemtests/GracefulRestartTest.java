@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** G5 and R2 on real processes: a rolling restart under load, paced by {@code cluster status}. */
+/** G5 on real processes: a rolling restart under load, paced by {@code cluster status}. */
 class GracefulRestartTest {
   @RegisterExtension
   final ClusterExtension cluster =

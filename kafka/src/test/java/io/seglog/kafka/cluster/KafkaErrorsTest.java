@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class KafkaErrorsTest {
-  /** P1: an idempotent producer treats any other error as fatal, or starts a new epoch. */
+  /** An idempotent producer treats any other error as fatal, or starts a new epoch. */
   @ParameterizedTest
   @MethodSource("listRetryableFailures")
   void mapsRetryableFailureToRetriableError(Failure failure) {

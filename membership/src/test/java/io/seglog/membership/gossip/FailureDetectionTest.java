@@ -61,7 +61,10 @@ class FailureDetectionTest {
     assertThat(observed).isEmpty();
   }
 
-  /** R1: members that are starved of CPU time out their own probes and accuse healthy ones. */
+  /**
+   * Guards against this: members that are starved of CPU time out their own probes and accuse
+   * healthy ones.
+   */
   @ParameterizedTest
   @ValueSource(ints = {300, 1000, 3000, 10_000})
   void declaresNoHealthyBrokerDeadWhenOneTenthIsStarved(int maxPauseMillis) {

@@ -72,7 +72,7 @@ class ShardDiskFaultTest {
     assertThat(broker.shardHost.isStorageHealthy()).isTrue();
   }
 
-  /** D2: a bit flip in synced data must be repaired from a peer, also after a restart of all. */
+  /** A bit flip in synced data must be repaired from a peer, also after a restart of all. */
   @ParameterizedTest
   @CsvSource({
     "raft/journal, false",
@@ -121,7 +121,7 @@ class ShardDiskFaultTest {
     leader.startProcess();
   }
 
-  /** D6: a leader whose fsync hangs keeps sending heartbeats. */
+  /** A leader whose fsync hangs keeps sending heartbeats. */
   @Test
   void leaderWithHungDiskKeepsCommittingAndStepsDown() {
     HostingBroker leader = cluster.awaitLeader(0);
@@ -135,7 +135,10 @@ class ShardDiskFaultTest {
     leader.machine.getDisk().setHung(false);
   }
 
-  /** D3: a member that continues after a failed write acknowledges entries that it lacks. */
+  /**
+   * Guards against this: a member that continues after a failed write acknowledges entries that it
+   * lacks.
+   */
   @Test
   void acknowledgesNothingAfterWriteError() {
     HostingBroker failed = cluster.awaitLeader(0);
@@ -157,7 +160,10 @@ class ShardDiskFaultTest {
     failed.restartProcess();
   }
 
-  /** M3: a crash between storing state and storing its index makes a member skip an entry. */
+  /**
+   * Guards against this: a crash between storing state and storing its index makes a member skip an
+   * entry.
+   */
   @Test
   void restoresSameStateAfterPowerLossAtEachWrite() {
     for (int writeCount = 1; writeCount <= 60; writeCount++) {

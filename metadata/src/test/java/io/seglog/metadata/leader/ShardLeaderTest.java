@@ -157,7 +157,7 @@ class ShardLeaderTest {
     assertThat(range.getEpoch()).isEqualTo(1);
   }
 
-  /** S4: the old writer of a deleted segment gets further appends acknowledged. */
+  /** Guards against this: the old writer of a deleted segment gets further appends acknowledged. */
   @Test
   void removesTopicOnlyAfterFenceQuorumAlsoAcrossLeaderChange() {
     cluster.rollRange(rangeId, 0, null, replicas);

@@ -40,7 +40,10 @@ class LookupCoalescerTest {
           1 << 20,
           50 << 10);
 
-  /** R3: a lookup joins a read that started before it, and misses an acknowledged create. */
+  /**
+   * Guards against this: a lookup joins a read that started before it, and misses an acknowledged
+   * create.
+   */
   @Test
   void lookupNeverJoinsRequestThatStartedBeforeIt() {
     startLookup(LookupTopic.newBuilder());

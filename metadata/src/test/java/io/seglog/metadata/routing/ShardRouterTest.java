@@ -83,7 +83,7 @@ class ShardRouterTest {
     assertFailure(results.getFirst(), ErrorCode.TIMEOUT);
   }
 
-  /** R3: concurrent lookups of one topic saturate its metadata store. */
+  /** Guards against this: concurrent lookups of one topic saturate its metadata store. */
   @Test
   void stampedeCostsOneShardReadPerBroker() {
     var cluster = new MetadataCluster(5, 1);

@@ -38,7 +38,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RangeCommandsTest {
   private final TestShard shard = new TestShard();
 
-  /** S5: two records of a segment's length disagree, and readers see a duplicate. */
+  /**
+   * Guards against this: two records of a segment's length disagree, and readers see a duplicate.
+   */
   @Test
   void reportsAppliedEndToEveryCompetingSeal() {
     RangeId rangeId = shard.createRange(0);
@@ -222,7 +224,10 @@ class RangeCommandsTest {
     assertThat(shard.deletedSegments).hasSize((int) expectedStartOffset / 10);
   }
 
-  /** P1: a retried batch is stored twice because a roll or retention dropped its producer. */
+  /**
+   * Guards against this: a retried batch is stored twice because a roll or retention dropped its
+   * producer.
+   */
   @Test
   void keepsProducerStateBeyondRetentionAndUnderActiveSegment() {
     RangeId rangeId = shard.createRange(0, "retention.ms=1");
@@ -305,7 +310,7 @@ class RangeCommandsTest {
         .getReplicaStatus();
   }
 
-  /** D5: garbage collection deletes a live segment that a listing did not show. */
+  /** Guards against this: garbage collection deletes a live segment that a listing did not show. */
   @ParameterizedTest
   @CsvSource({"1,1,true", "2,1,false", "2,4,false", "3,1,false", "3,4,false", "4,1,false"})
   void reportsReplicaOfIncompleteSegmentDeletableOnlyIfRemoved(

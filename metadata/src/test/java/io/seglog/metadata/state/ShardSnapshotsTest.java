@@ -34,7 +34,10 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class ShardSnapshotsTest {
-  /** M3: a member that restarts from a snapshot diverges silently from one that applied the log. */
+  /**
+   * Guards against this: a member that restarts from a snapshot diverges silently from one that
+   * applied the log.
+   */
   @Property(tries = 100)
   void restoredMemberMatchesMemberThatAppliedWholeLog(@ForAll long seed) {
     var random = new SplittableRandom(seed);

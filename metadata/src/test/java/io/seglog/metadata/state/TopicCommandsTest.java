@@ -201,7 +201,7 @@ class TopicCommandsTest {
     assertThat(shard.changedRanges).containsExactly(rangeId);
   }
 
-  /** K2: Kafka clients discard metadata whose leader epoch is below one that they have seen. */
+  /** Kafka clients discard metadata whose leader epoch is below one that they have seen. */
   @Test
   void epochsIncreaseAcrossRecreationWithOtherRangeCounts() {
     shard.executeOperation(create);

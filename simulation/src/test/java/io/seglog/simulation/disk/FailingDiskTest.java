@@ -36,7 +36,7 @@ class FailingDiskTest {
 
   private final ClusterFixture fixture = new ClusterFixture(6, settings -> settings);
 
-  /** D3, D6: a disk fails or hangs while its broker keeps sending heartbeats. */
+  /** A disk fails or hangs while its broker keeps sending heartbeats. */
   @ParameterizedTest
   @EnumSource
   void movesAppendsOffSegmentLeader(DiskState state) {

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RollingRestartTest {
-  /** R2: a restart must not start the repair of segments that are intact on the broker's disk. */
+  /** A restart must not start the repair of segments that are intact on the broker's disk. */
   @ParameterizedTest
   @ValueSource(ints = {3, 12})
   void failsNoAppendAndCopiesNoCompleteSegment(int brokerCount) {

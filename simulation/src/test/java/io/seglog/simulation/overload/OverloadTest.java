@@ -54,7 +54,7 @@ class OverloadTest {
     fixture.waitUntil(() -> readIds.equals(fixture.getRecordIds(TOPIC)));
   }
 
-  /** S7: producers offer 16 or 48 MB at once to brokers with slow disks. */
+  /** Producers offer 16 or 48 MB at once to brokers with slow disks. */
   @ParameterizedTest
   @ValueSource(ints = {200, 600})
   void boundsUncommittedBytesUnderFloodOfProducers(int producerCount) {
@@ -87,7 +87,7 @@ class OverloadTest {
     fixture.verifyRecords("large");
   }
 
-  /** R3: a full queue answers with a retry delay, and the client's retries then succeed. */
+  /** A full queue answers with a retry delay, and the client's retries then succeed. */
   @Test
   void completesCreationsThatOverflowTheShardQueue() {
     // Each broker's router has the shard's queue limit, so only several brokers surely exceed it.

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** D2: damaged or missing data is copied from a peer, and is never served or reported absent. */
+/** Damaged or missing data is copied from a peer, and is never served or reported absent. */
 class DamagedReplicaTest {
   @Test
   void repairsDamageThatOnlyTheScrubberReads() throws IOException {

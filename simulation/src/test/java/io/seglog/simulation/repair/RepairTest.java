@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** R2: copies of sealed segments wait for a grace period, are rate-limited and can be cancelled. */
+/** Copies of sealed segments wait for a grace period, are rate-limited and can be cancelled. */
 class RepairTest {
   private static final int GRACE_SECONDS = 40;
   private static final long BYTES_PER_SECOND = 32 << 10;

@@ -52,7 +52,7 @@ class DeletionTest {
     requireFreedSpace();
   }
 
-  /** D5: a broker that gets no answer from the shard must not conclude that its data is garbage. */
+  /** A broker that gets no answer from the shard must not conclude that its data is garbage. */
   @Test
   void deletesNothingWhileShardDoesNotAnswer() {
     SimulatedBroker survivor = brokers.getFirst();

@@ -24,7 +24,7 @@ class UncleanSealTest {
 
   private final ClusterFixture fixture = new ClusterFixture(9, settings -> settings);
 
-  /** S2: two empty disks must not seal a segment short without an operator's decision. */
+  /** Two empty disks must not seal a segment short without an operator's decision. */
   @Test
   void waitsForOperatorAfterTwoReplicasAreLostAndRecordsTheSeal() {
     fixture.appendRecords(5);

@@ -59,7 +59,7 @@ class ForeignClientsTest {
     }
   }
 
-  /** Includes K1: a client may silently stop compressing if it misreads the API versions. */
+  /** A client may also silently stop compressing if it misreads the API versions. */
   @ParameterizedTest
   @EnumSource
   void producesConsumesAndAdministers(Client client) {

@@ -251,7 +251,7 @@ class JavaClientsTest {
     assertThat(findOffset(partition, OffsetSpec.latestTiered())).isEqualTo(-1);
   }
 
-  /** K2: clients ignore metadata whose leader epoch is below one that they have seen. */
+  /** Clients ignore metadata whose leader epoch is below one that they have seen. */
   @Test
   void continuesWithoutSkippingRecordsAfterTopicIsRecreated() {
     String topicName = createTopic();
@@ -268,7 +268,7 @@ class JavaClientsTest {
     }
   }
 
-  /** P4: single-use producers are throttled at the limit on state, which expiry then frees. */
+  /** Single-use producers are throttled at the limit on state, which expiry then frees. */
   @Test
   void throttlesNewProducersAndResumesProducerWhoseStateExpired() {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());

@@ -56,7 +56,7 @@ class KafkaFailoverTest {
     CLUSTER.waitUntilHealthy();
   }
 
-  /** P1 and K5: no duplicate, gap, fatal error or offset reset. */
+  /** No duplicate, gap, fatal error or offset reset. */
   @ParameterizedTest
   @ValueSource(strings = {"none", "gzip", "snappy", "lz4", "zstd"})
   void deliversEachRecordOnceAndInOrderToJavaClients(String codec) {
@@ -110,7 +110,7 @@ class KafkaFailoverTest {
     assertThat(topic.listSegmentLeaderIds(0)).hasSizeGreaterThan(1);
   }
 
-  /** K3 and P1: a hint leads to a broker that accepts the retry and returns the original offset. */
+  /** A hint leads to a broker that accepts the retry and returns the original offset. */
   @Test
   void redirectsRetryToLeaderThatRecognizesIt() {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, SMALL_SEGMENTS);
@@ -143,7 +143,7 @@ class KafkaFailoverTest {
     }
   }
 
-  /** K5: the requests wait in the socket of a paused leader while its successor takes appends. */
+  /** The requests wait in the socket of a paused leader while its successor takes appends. */
   @Test
   void reportsNoStaleOffsetFromDeposedLeader() {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
@@ -173,7 +173,7 @@ class KafkaFailoverTest {
     }
   }
 
-  /** P3: a retry is not acknowledged as a duplicate of a batch that is not durable. */
+  /** A retry is not acknowledged as a duplicate of a batch that is not durable. */
   @Test
   void acknowledgesRetryOnlyOnceOriginalIsDurable() {
     WireTopic topic = WireTopic.createTopic(CLUSTER, 1, Map.of());
@@ -221,7 +221,7 @@ class KafkaFailoverTest {
     assertThat(topic.readValues()).isEqualTo(values);
   }
 
-  /** G4, K4 (dead brokers are not listed) and K6 (all topics are listed while a shard is down). */
+  /** G4. Dead brokers are not listed, and all topics are listed while a shard is down. */
   @Test
   void servesHealthyTopicOfMixedRequestsWhileShardIsDown() {
     List<ShardInfo> shards = CLUSTER.getAdmin().describeCluster().join().getShardsList();

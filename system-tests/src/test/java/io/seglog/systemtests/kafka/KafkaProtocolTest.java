@@ -54,7 +54,7 @@ class KafkaProtocolTest {
           Map.of(
               "data.loops", "2", "kafka.memory.bytes", "1MiB", "kafka.auto.create.topics", "true"));
 
-  /** K1: a client that is newer than the broker must be able to negotiate. */
+  /** A client that is newer than the broker must be able to negotiate. */
   @Test
   void answersUnknownApiVersionsVersionInVersionZero() {
     try (var connection = new WireClient(CLUSTER, 0)) {
@@ -136,7 +136,7 @@ class KafkaProtocolTest {
     }
   }
 
-  /** P2: the first batches wait for the topic's id and for its first segment. */
+  /** The first batches wait for the topic's id and for its first segment. */
   @Test
   void storesPipelinedBatchesInOrderRightAfterCreation() {
     WireTopic topic = createTopic(1);
@@ -335,7 +335,7 @@ class KafkaProtocolTest {
     }
   }
 
-  /** K6: some clients request all topics by default. */
+  /** Some clients request all topics by default. */
   @Test
   void listsEveryPartitionNearMemoryLimit() {
     List<WireTopic> smallTopics = Stream.generate(() -> createTopic(1)).limit(8).toList();
