@@ -15,7 +15,6 @@ a rule guessed which one it was, and six rows were side effects of such rules.
 
 The replacements are [confirmed changes](late-changes.md), [no mixed clusters](no-mixed-clusters.md), [members in shards](group-state-in-shards.md), [stored starts](start-positions.md),
 the [gateway](kafka-gateway.md) with its [producers](gateway-produce.md), [shard recovery](shard-recovery.md) and the [memory tree](memory-tree.md). Each file also has its independent check.
-For the rows below, this page is newer than the files in [bugs](bugs).
 
 ## The 36 rows of 0.3
 

@@ -1,4 +1,4 @@
-# Where the documents promised less than the brief, or contradicted each other
+# Where the documents promised less than the requirements, or contradicted each other
 
 A model-run reading of the documents of 0.2 found 17 limits that are weaker than the user's requirements (N) and 15 contradictions (X). A limit is either
 inherent, with the argument here, or a bug with a file in [bugs](bugs), which gives its status. The arguments were not checked by a second reader.

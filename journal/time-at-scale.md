@@ -7,7 +7,7 @@
 2. Does the stall of 120 s in a data center outage return at that size?
 3. With one broker per host, on 48 of the same hosts: what does an append wait for at 30,000 records/s per broker?
 4. The first run collapsed during the start, so questions 1 and 2 stayed open. The simulator shows the fix only up to 96 brokers, and without the cost of real packets. Does it hold on the same cluster?
-5. Do the brief's three failures hold at its full count of 4,000 brokers, 512 shards, 400,000 topics and 5.2 million ranges? The simulator has no cost for real packets, connections or heaps. At 10 brokers per 4 cores the hosts are already
+5. Do the three failure targets hold at the design point of 4,000 brokers, 512 shards, 400,000 topics and 5.2 million ranges? The simulator has no cost for real packets, connections or heaps. At 10 brokers per 4 cores the hosts are already
    80% busy, so the smallest cluster for this has 400 such hosts, and 50 for the clients.
 6. The return of a data center stalled appends for 17 s, and its fixes are shown only in the simulator. One machine's scenario has no clients on the side that is cut off. Do they help on real hosts? The ratio of ranges, clients and
    cores per shard decides that, so 27 broker hosts and 6 client hosts suffice.

@@ -1,6 +1,8 @@
 # sarama loses its first `acks=0` request after a broker's exit
 
-**Status:** fixed. A request that crosses the reset is still lost, and no broker can prevent that: the client reads nothing, and each write that its kernel accepts counts as sent.
+**Status in 0.3:** fixed. A request that crosses the reset is still lost, and no broker can prevent that: the client reads nothing, and each write that its kernel accepts counts as sent.
+
+**Status in 0.4:** A limit (L12 of [the known losses](../known-losses.md)).
 
 **Found by:** a model-run check of planned changes with sarama 1.22.
 

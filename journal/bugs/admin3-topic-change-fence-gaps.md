@@ -1,6 +1,8 @@
 # Kafka topic changes that the late-copy fence misjudges
 
-**Status:** fixed for a request that waits in a paused broker; open for one that the network delays
+**Status in 0.3:** fixed for a request that waits in a paused broker; open for one that the network delays
+
+**Status in 0.4:** Fixed for outages of 5 s or more; otherwise shared with Kafka (L1 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run check of the topic-change fix.
 

@@ -1,6 +1,8 @@
 # Recovery treated a backup like the result of a crash
 
-**Status:** fixed, except for the undetected restores below.
+**Status in 0.3:** fixed, except for the undetected restores below.
+
+**Status in 0.4:** A limit, with `--restored` (L10 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run operator and storage checks, by reading and in restores of running brokers.
 

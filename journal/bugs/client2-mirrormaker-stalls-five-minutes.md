@@ -1,6 +1,8 @@
 # MirrorMaker copies nothing for 5 minutes after a cluster restart
 
-**Status:** the stalls are fixed. After a restart of all brokers, workers still lose their member ids, and restart their tasks.
+**Status in 0.3:** the stalls are fixed. After a restart of all brokers, workers still lose their member ids, and restart their tasks.
+
+**Status in 0.4:** Fixed by [members in shards](../group-state-in-shards.md), unless the shard of the group's name is down or full, which is a [known issue](../../docs/known-issues.md#kafka-consumers-and-groups).
 
 **Found by:** the model-run client2 check.
 

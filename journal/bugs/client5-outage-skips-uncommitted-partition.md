@@ -1,6 +1,8 @@
 # A shard outage makes a running group member skip records
 
-**Status:** fixed for ranges without a segment when the group subscribed, and for librdkafka and Java members that do not rebalance during the outage; open for others
+**Status in 0.3:** fixed for ranges without a segment when the group subscribed, and for librdkafka and Java members that do not rebalance during the outage; open for others
+
+**Status in 0.4:** Fixed unless a member joins or leaves; then shared for a new owner, and a limit for an eager member (W3 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run client check.
 

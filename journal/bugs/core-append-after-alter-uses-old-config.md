@@ -1,6 +1,8 @@
 # An append after an acknowledged alter is checked against the old config
 
-**Status:** fixed, unless gossip reports both the leader and a follower as dead. The shard cannot tell their partition from their failure. Waiting would fail alters during a range's outage, and a lease on the config would stop appends during a shard's outage.
+**Status in 0.3:** fixed, unless gossip reports both the leader and a follower as dead. The shard cannot tell their partition from their failure. Waiting would fail alters during a range's outage, and a lease on the config would stop appends during a shard's outage.
+
+**Status in 0.4:** A limit (W17 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run core check.
 

@@ -1,6 +1,8 @@
 # A coordinator crash makes static and KIP-848 members skip records
 
-**Status:** fixed for ranges without a segment when the group subscribed; open for a range with earlier records, and if the holder of the copy fails too
+**Status in 0.3:** fixed for ranges without a segment when the group subscribed; open for a range with earlier records, and if the holder of the copy fails too
+
+**Status in 0.4:** Fixed for coordinator changes and KafkaJS; an ordinary rebalance is shared (W4 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run client check.
 

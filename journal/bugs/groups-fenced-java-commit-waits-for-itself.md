@@ -1,6 +1,8 @@
 # A fenced Java member's commit stalled its group, and was then stored
 
-**Status:** fixed while a new coordinator awaits the members, and for 5 minutes after a recreation that the group has noticed; open otherwise in a group that is empty.
+**Status in 0.3:** fixed while a new coordinator awaits the members, and for 5 minutes after a recreation that the group has noticed; open otherwise in a group that is empty.
+
+**Status in 0.4:** Fixed for a deleted topic's id; otherwise shared with Kafka (W6 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run client check.
 

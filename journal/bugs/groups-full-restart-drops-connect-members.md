@@ -1,6 +1,8 @@
 # Connect workers lost their member ids after a restart of all brokers
 
-**Status:** fixed, if the last coordinator or its successor runs again within an hour, and before the workers reach a coordinator.
+**Status in 0.3:** fixed, if the last coordinator or its successor runs again within an hour, and before the workers reach a coordinator.
+
+**Status in 0.4:** Fixed by [members in shards](../group-state-in-shards.md), unless the shard of the group's name is down or full, which is a [known issue](../../docs/known-issues.md#kafka-consumers-and-groups).
 
 **Found by:** a model-run check.
 

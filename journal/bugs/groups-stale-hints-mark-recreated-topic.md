@@ -1,6 +1,8 @@
 # A stale `groups.hints` starts Kafka members at the first record of a recreated topic
 
-**Status:** fixed, unless the coordinator that served the group meanwhile does not answer.
+**Status in 0.3:** fixed, unless the coordinator that served the group meanwhile does not answer.
+
+**Status in 0.4:** Fixed (W19 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run check of the group fixes.
 

@@ -1,6 +1,8 @@
 # A renumbered batch can be stored twice during an upgrade from 0.1
 
-**Status:** fixed on upgraded leaders. No fix is possible for a batch that reaches a leader of release 0.1.
+**Status in 0.3:** fixed on upgraded leaders. No fix is possible for a batch that reaches a leader of release 0.1.
+
+**Status in 0.4:** Removed with mixed clusters (W10 of [the known losses](../known-losses.md)).
 
 **Found by:** The project's own changelog, and the model-run review.
 

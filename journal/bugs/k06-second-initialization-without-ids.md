@@ -1,6 +1,8 @@
 # Two clusters without an initialization id can merge
 
-**Status:** fixed between brokers of 0.3. Open while a broker of an earlier release runs, or if the two groups listed each other as members before their initializations.
+**Status in 0.3:** fixed between brokers of 0.3. Open while a broker of an earlier release runs, or if the two groups listed each other as members before their initializations.
+
+**Status in 0.4:** Fixed (L9 of [the known losses](../known-losses.md)).
 
 **Found by:** the project's own journal.
 

@@ -1,6 +1,8 @@
 # A broker can reappear after `declare-lost`
 
-**Status:** fixed, except for records that pass through a broker before release 0.3, which drops the flag.
+**Status in 0.3:** fixed, except for records that pass through a broker before release 0.3, which drops the flag.
+
+**Status in 0.4:** Removed with mixed clusters (W21 of [the known losses](../known-losses.md)).
 
 **Found by:** the project's own test runs (seed 30138009).
 

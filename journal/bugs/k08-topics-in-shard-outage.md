@@ -1,6 +1,8 @@
 # Kafka clients get outdated or misleading topic data in a shard outage
 
-**Status:** open for the old partition count; fixed for consumers from librdkafka 2.11
+**Status in 0.3:** open for the old partition count; fixed for consumers from librdkafka 2.11
+
+**Status in 0.4:** A limit (W14 of [the known losses](../known-losses.md)).
 
 **Found by:** the project's own journal.
 

@@ -1,6 +1,8 @@
 # A delayed reset or group deletion undid later commits
 
-**Status:** fixed for native and Java clients, and for a paused coordinator; open for a request of another Kafka library that the network delays, if it timed out and was not repeated
+**Status in 0.3:** fixed for native and Java clients, and for a paused coordinator; open for a request of another Kafka library that the network delays, if it timed out and was not repeated
+
+**Status in 0.4:** Fixed for outages of 5 s or more; otherwise shared with Kafka (L3 of [the known losses](../known-losses.md)).
 
 **Found by:** the project's own documents, and by reading for the deletion.
 

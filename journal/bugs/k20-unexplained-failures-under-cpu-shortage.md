@@ -1,6 +1,8 @@
 # K20: unexplained failures when CPU time is short
 
-**Status:** partly fixed. A group keeps its members if a broker is slow during its move, but not if that broker is declared dead. The other symptoms are open.
+**Status in 0.3:** partly fixed. A group keeps its members if a broker is slow during its move, but not if that broker is declared dead. The other symptoms are open.
+
+**Status in 0.4:** A group also keeps its members if that broker is declared dead, since they are [in a shard](../group-state-in-shards.md). The other symptoms are a [known issue](../../docs/known-issues.md#every-client).
 
 **Found by:** the project's own journal and test runs, and again by `dev/check-group-moves` on a busy host.
 

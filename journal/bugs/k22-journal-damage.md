@@ -1,6 +1,8 @@
 # One damaged journal block made all of a broker's shard replicas incomplete
 
-**Status:** fixed, unless an entry has no intact copy or no summary survives
+**Status in 0.3:** fixed, unless an entry has no intact copy or no summary survives
+
+**Status in 0.4:** Fixed by `shard recover` (L11 of [the known losses](../known-losses.md)).
 
 **Found by:** the project's journal (raft.md).
 

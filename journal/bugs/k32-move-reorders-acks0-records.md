@@ -1,6 +1,8 @@
 # A planned move reorders an `acks=0` producer's records
 
-**Status:** fixed for a producer that stays on its connection, and for one that follows a move while its backlog is being forwarded. A direct batch that arrives before the first forwarded one still overtakes it.
+**Status in 0.3:** fixed for a producer that stays on its connection, and for one that follows a move while its backlog is being forwarded. A direct batch that arrives before the first forwarded one still overtakes it.
+
+**Status in 0.4:** A limit (W11 of [the known losses](../known-losses.md)).
 
 **Found by:** The project's own journal, documents or test runs.
 

@@ -1,8 +1,10 @@
 # A graceful restart of its coordinator rebalances a KafkaJS group
 
-**Status:** fixed for the coordinator's move in a restart, a drain or with an added broker. Those events also move leaders, and KafkaJS still joins again when
+**Status in 0.3:** fixed for the coordinator's move in a restart, a drain or with an added broker. Those events also move leaders, and KafkaJS still joins again when
 one of its partitions moves: see [kafka-kafkajs-leader-change-skips-records.md](kafka-kafkajs-leader-change-skips-records.md). A decommission, or a stop that outlasts the client's retries, still rebalances the group: KafkaJS
 looks for a coordinator only when it joins, so no response can move a member otherwise.
+
+**Status in 0.4:** Fixed by [the gateway](../kafka-gateway.md), which hides leader changes.
 
 **Found by:** the model-run kafka check.
 

@@ -1,7 +1,9 @@
 # A leader change makes a KafkaJS group join again and skip records
 
-**Status:** the skip is fixed for ranges without a segment when the group subscribed. It is open for a range with earlier records, and for a member that restarts itself because
+**Status in 0.3:** the skip is fixed for ranges without a segment when the group subscribed. It is open for a range with earlier records, and for a member that restarts itself because
 a broker other than its coordinator stays down. The join remains.
+
+**Status in 0.4:** Fixed for coordinator changes and KafkaJS; an ordinary rebalance is shared (W4 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run client check.
 

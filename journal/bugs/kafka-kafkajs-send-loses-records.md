@@ -1,6 +1,8 @@
 # A KafkaJS send succeeds without storing its records when a leader moves
 
-**Status:** fixed for leader moves. The client's defect remains for a connection that is lost during a send.
+**Status in 0.3:** fixed for leader moves. The client's defect remains for a connection that is lost during a send.
+
+**Status in 0.4:** Fixed (L4 of [the known losses](../known-losses.md)).
 
 **Found by:** The model-run Kafka check.
 

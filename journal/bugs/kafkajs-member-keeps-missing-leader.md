@@ -1,6 +1,8 @@
 # A KafkaJS member skips partitions for minutes after a shard outage
 
-**Status:** open.
+**Status in 0.3:** open.
+
+**Status in 0.4:** Fixed by [the gateway](../kafka-gateway.md): routes without an error name it as the leader of every partition. That is by reading; the client was not run again.
 
 **Found by:** the model-run check of KafkaJS groups in a shard outage, in one of two runs.
 

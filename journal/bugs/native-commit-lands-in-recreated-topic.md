@@ -1,6 +1,8 @@
 # A native member committed a deleted topic's offset to the recreated topic
 
-**Status:** fixed for an offset beyond the records that the member has received from the new topic.
+**Status in 0.3:** fixed for an offset beyond the records that the member has received from the new topic.
+
+**Status in 0.4:** Fixed (W7 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run core check.
 

@@ -1,6 +1,8 @@
 # A new native `LATEST` group read ranges from their start if its members started at intervals
 
-**Status:** fixed for groups whose members all use `LATEST` and release 0.3.
+**Status in 0.3:** fixed for groups whose members all use `LATEST` and release 0.3.
+
+**Status in 0.4:** Fixed (W18 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run native client check.
 

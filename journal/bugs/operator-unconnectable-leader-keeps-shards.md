@@ -1,6 +1,8 @@
 # A broker that accepts no new connections keeps its shards, which become unavailable
 
-**Status:** fixed, unless the broker can still connect to itself
+**Status in 0.3:** fixed, unless the broker can still connect to itself
+
+**Status in 0.4:** Peers detect the fault and [degrade the broker](../gray-failures.md), which replaces the limits below, unless over a third of the brokers have it.
 
 **Found by:** the model-run operator check, with an expired certificate on one of three brokers, and with its SYN packets dropped on an unsecured cluster.
 

@@ -1,6 +1,8 @@
 # A paused broker counted as current after its restored copy had run
 
-**Status:** fixed for shards. The audit of replicas starts at once only if gossip shows the broker the other process; otherwise within `reconcile.interval`.
+**Status in 0.3:** fixed for shards. The audit of replicas starts at once only if gossip shows the broker the other process; otherwise within `reconcile.interval`.
+
+**Status in 0.4:** Fixed (W20 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run operator check.
 

@@ -1,6 +1,8 @@
 # A burst of large `acks=0` records ends small brokers with `OutOfMemoryError`
 
-**Status:** the heap exhaustion is fixed. The early drop under Cost is open.
+**Status in 0.3:** the heap exhaustion is fixed. The early drop under Cost is open.
+
+**Status in 0.4:** Overload case fixed; otherwise a limit (L13 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run check of the fixes.
 

@@ -1,6 +1,8 @@
 # A deletion in a paused broker deletes a topic that was recreated early in the pause
 
-**Status:** fixed, except for the first 250 ms of a pause and for a pause of at most 1.5 s
+**Status in 0.3:** fixed, except for the first 250 ms of a pause and for a pause of at most 1.5 s
+
+**Status in 0.4:** Shared with Kafka (L2 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run check of the fixes.
 

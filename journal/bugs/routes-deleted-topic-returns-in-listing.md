@@ -1,6 +1,8 @@
 # Deleted topics return in listings during a shard outage
 
-**Status:** fixed, except that a Java consumer, or an admin client with its own client id, gets them for up to 5 minutes if no replica answers.
+**Status in 0.3:** fixed, except that a Java consumer, or an admin client with its own client id, gets them for up to 5 minutes if no replica answers.
+
+**Status in 0.4:** Fixed; a deletion in the last seconds before the outage is a limit, as W14 (W15 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run routes and upgrades check.
 

@@ -1,6 +1,8 @@
 # Appends stalled when a data center returned from an outage (K15)
 
-**Status:** fixed on one machine. The run at 1,000 brokers has not been repeated.
+**Status in 0.3:** fixed on one machine. The run at 1,000 brokers has not been repeated.
+
+**Status in 0.4:** The run at 1,000 brokers was repeated. The remaining stall is a [known issue](../../docs/known-issues.md#every-client).
 
 **Found by:** the project's own test runs at 1,000 brokers (K15), and the model-run scale check on one machine.
 

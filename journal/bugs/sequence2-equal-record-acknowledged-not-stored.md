@@ -1,6 +1,8 @@
 # After a failed KafkaJS send, a new record that differs only in its timestamp is acknowledged and not stored
 
-**Status:** fixed if the new send goes to the broker that failed the first. Otherwise it cannot be told from a retry.
+**Status in 0.3:** fixed if the new send goes to the broker that failed the first. Otherwise it cannot be told from a retry.
+
+**Status in 0.4:** Shared with Kafka (L7 of [the known losses](../known-losses.md)).
 
 **Found by:** The model-run check of the fixes.
 

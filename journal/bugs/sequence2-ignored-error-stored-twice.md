@@ -1,7 +1,9 @@
 # A KafkaJS send to two brokers is stored twice if one fails retriably before the other fails non-retriably
 
-**Status:** open. It is a wider trigger of [the missed non-retriable error](clients-kafkajs-displaced-retry-stored-twice.md), and loses no record. Before
+**Status in 0.3:** open. It is a wider trigger of [the missed non-retriable error](clients-kafkajs-displaced-retry-stored-twice.md), and loses no record. Before
 [the comparison of reused sequences](clients-kafkajs-sequence-reuse.md), it also lost the other send.
+
+**Status in 0.4:** Shared with Kafka (W8 of [the known losses](../known-losses.md)).
 
 **Found by:** The model-run check of the fixes.
 

@@ -1,6 +1,8 @@
 # An idempotent KafkaJS retry is stored twice if its original was trimmed and another send took its sequence
 
-**Status:** fixed, unless the leader changes between the original and its removal.
+**Status in 0.3:** fixed, unless the leader changes between the original and its removal.
+
+**Status in 0.4:** Shared with Kafka (W8 of [the known losses](../known-losses.md)).
 
 **Found by:** The model-run check of the fixes.
 

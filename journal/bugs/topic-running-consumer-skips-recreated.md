@@ -1,6 +1,8 @@
 # Running Kafka consumers skipped the first records of a recreated topic
 
-**Status:** fixed, except for the case under Cost
+**Status in 0.3:** fixed, except for the case under Cost
+
+**Status in 0.4:** Shared with Kafka (W1 of [the known losses](../known-losses.md)).
 
 **Found by:** the model-run topic check.
 
