@@ -1,7 +1,7 @@
 # Design journal
 
 Each file records one decision or check: the problem, the options with their numbers, and what failed. A file describes the code of its time; [docs](../docs) describes today's.
-[bugs](bugs) has one file per bug.
+[bugs](bugs) has one file per bug, each with its status. The open ones are the [known issues](../docs/known-issues.md).
 
 ## Data path and replication
 
@@ -130,8 +130,10 @@ Each file records one decision or check: the problem, the options with their num
 - [Leads that nobody has confirmed](open-leads.md)
 - [The simulator](simulator.md)
 - [Faults on real processes](fault-suite.md)
+- [Real power losses on release 0.4](power-losses-0.4.md)
+- [Fuzzing the parsers of 0.4](fuzzing.md)
 - [The promise audit](promise-audit.md)
-- [Where the documents promised less than the brief, or contradicted each other](promise-gaps.md)
+- [Where the documents promised less than the requirements, or contradicted each other](promise-gaps.md)
 - [Each promise, as the model-run checks found it](promises-checked.md)
 - [The last checks of 0.3](final-checks-of-0.3.md)
 - [The known defects of release 0.1, and their tests](known-defects-of-0.1.md)

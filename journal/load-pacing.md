@@ -7,7 +7,7 @@ on idle brokers. Yet no pause limited the wakeups: a loop woke for each packet, 
 
 ## Design
 
-[The architecture](../docs/internals/architecture.md#pacing) has the rules. The reasons:
+[The architecture](../docs/internals/timing.md#pacing) has the rules. The reasons:
 
 - **The round is a pause in polling.** It batches everything behind it at once, so the other pauses are shorter than it and rarely add to it. It is the only pause that saves wakeups.
 - **It is proportional to the busy share, with no target and no integrator.** A longer round lowers the share, so it settles by itself. A trial that held the loop at 60% gained nothing on `teams`, whose

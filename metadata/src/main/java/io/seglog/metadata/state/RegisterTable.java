@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's state as an acceptor of registers. The rule numbers refer to
- * docs/internals/formats/registers.md.
+ * docs/internals/rules/registers.md.
  */
 public final class RegisterTable {
   /** The heap of an entry with its tree nodes, apart from the bytes of its name and its data. */

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * cost each append a cache miss. Bit i of a mask stands for replica i, and the leader is replica 0.
  *
  * <p>When one of two followers stops streaming, the other becomes the sole follower, by the rules
- * in docs/internals/replication-link.md.
+ * in docs/internals/rules/links.md.
  */
 abstract sealed class ReplicatedSegment permits ActiveSegment {
   private static final int LOCAL_BIT = 1;
