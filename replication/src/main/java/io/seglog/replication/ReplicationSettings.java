@@ -98,8 +98,8 @@ public final class ReplicationSettings {
       Setting.ofBoolean(
           "replication.fair.shares",
           true,
-          "Whether a congested leader limits a tenant that sends more than all others together, to"
-              + " keep their latency low. It costs that tenant throughput.");
+          "Whether a congested leader limits busy tenants' appends in flight, to keep a light"
+              + " tenant's latency low. It costs them part of their peak throughput.");
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -107,6 +107,7 @@ public final class AppendScheduler {
   private @Nullable WindowController window;
 
   private @Nullable Charge openCharge;
+  private long requestBytes;
   private long lastWaitNanos;
   private boolean wakeupScheduled;
 
@@ -137,6 +138,7 @@ public final class AppendScheduler {
   public void recordBatch(AppendSender sender, String topicPrefix, int sizeBytes) {
     String principalName = sender.getPrincipalName();
     String tenantName = principalName == null ? topicPrefix : principalName;
+    requestBytes += sizeBytes;
     if (!tenantName.isEmpty()) {
       sharing.recordAppend(tenantName, sizeBytes + BATCH_COST);
     }
@@ -151,6 +153,8 @@ public final class AppendScheduler {
    * never inline.
    */
   public boolean completeRequest(AppendSender sender, Runnable callback) {
+    sharing.recordReceivedBytes(requestBytes);
+    requestBytes = 0;
     Account tenantAccount = sender.busiestAccount;
     long cost = sender.requestCost;
     sender.busiestAccount = null;
@@ -207,14 +211,11 @@ public final class AppendScheduler {
     }
     long latencyNanos = pipeline.getLastLatencyNanos();
     boolean isSlow = pipeline.isBacklogged() || latencyNanos > congestion.getThresholdNanos();
-    if (window == null && !isSlow && latencyNanos > 0) {
-      congestion.addUsualLatency(latencyNanos);
-    }
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
     if (window == null) {
       if (isCongested && sharing.isShared()) {
         pauseCounts.removeIdleSeries();
-        window = new WindowController(clock, maxWindowCost, congestion.getUsualLatencyNanos());
+        window = new WindowController(clock, sharing.getThroughput(), maxWindowCost);
         lastWaitNanos = nowNanos;
       }
     } else if (!sharing.isShared() || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {

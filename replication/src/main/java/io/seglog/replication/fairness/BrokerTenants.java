@@ -8,17 +8,21 @@ import java.util.Map;
 
 /**
  * Sums the reports of all leaders whose appends one broker stores, and decides whether their
- * tenants are <em>unequal</em>: one sends more than all others together, and another is
- * <em>light</em>, with under a quarter of that. A broker stores the appends of at least three
- * leaders, so one of many equal teams never has half. The rule has no absolute rate, because on a
- * cold or starved broker all tenants are slow. Thread-safe.
+ * tenants are <em>unequal</em>: one is <em>light</em>, with a small fraction of the busiest one's
+ * rate. Only a light tenant gains from short queues, because a busy one would wait in its sockets
+ * instead. The rule has no absolute rate, because on a cold or starved broker all tenants are slow.
+ * Thread-safe.
  */
 public final class BrokerTenants {
   static final int UNEQUAL_FLAG = 1;
   static final int CONGESTED_FLAG = 2;
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final int MIN_RATE_RATIO = 4;
+  /** The ratio to a tenant that sends more than all others together. */
+  private static final int MIN_DOMINANT_RATE_RATIO = 4;
+
+  /** The ratio among several busy tenants, of which each broker stores unequal parts. */
+  private static final int MIN_RATE_RATIO = 16;
 
   /** A newer tenant may not have reached its rate. */
   private static final int MIN_PERIOD_COUNT = 4;
@@ -50,6 +54,7 @@ public final class BrokerTenants {
   }
 
   private final Map<Integer, Rate> ratesByKey = new HashMap<>();
+  private final ThroughputMeter throughput = new ThroughputMeter();
   private long periodStartNanos;
   private volatile long unequalEndNanos;
   private volatile long congestionEndNanos;
@@ -63,6 +68,10 @@ public final class BrokerTenants {
   int getFlags(long nowNanos) {
     return (nowNanos - unequalEndNanos < 0 ? UNEQUAL_FLAG : 0)
         | (nowNanos - congestionEndNanos < 0 ? CONGESTED_FLAG : 0);
+  }
+
+  ThroughputMeter getThroughput() {
+    return throughput;
   }
 
   void recordCongestion(long nowNanos) {
@@ -82,6 +91,7 @@ public final class BrokerTenants {
     if (nowNanos - periodStartNanos > MEMORY_NANOS) {
       ratesByKey.clear();
     }
+    throughput.completePeriod(nowNanos - periodStartNanos);
     periodStartNanos = nowNanos;
     ratesByKey.values().forEach(rate -> rate.completePeriod(nowNanos));
     ratesByKey.values().removeIf(rate -> nowNanos - rate.lastAppendNanos > MEMORY_NANOS);
@@ -91,13 +101,12 @@ public final class BrokerTenants {
       busiest = rate.averageCost > busiest.averageCost ? rate : busiest;
       peakSum += rate.peakCost;
     }
-    if (busiest.averageCost <= peakSum - busiest.peakCost) {
-      return;
-    }
+    int minRateRatio =
+        busiest.averageCost > peakSum - busiest.peakCost ? MIN_DOMINANT_RATE_RATIO : MIN_RATE_RATIO;
     for (Rate rate : ratesByKey.values()) {
       long endNanos = rate.lastAppendNanos + MEMORY_NANOS;
       if (rate.periodCount == MIN_PERIOD_COUNT
-          && MIN_RATE_RATIO * rate.peakCost < busiest.averageCost
+          && minRateRatio * rate.peakCost < busiest.averageCost
           && endNanos - unequalEndNanos > 0) {
         unequalEndNanos = endNanos;
       }

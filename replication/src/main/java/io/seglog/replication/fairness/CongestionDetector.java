@@ -4,35 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 /** Decides from one sample per tick whether a loop's appends wait in a standing queue. */
 final class CongestionDetector {
-  private static final long MIN_THRESHOLD_NANOS = MILLISECONDS.toNanos(20);
+  static final long MIN_THRESHOLD_NANOS = MILLISECONDS.toNanos(20);
 
   /** A pause of the collector or of the disk spans fewer ticks. */
   private static final int SUSTAINED_TICK_COUNT = 6;
 
   private static final int TARGET_LIFETIME_TICKS = 1200;
 
-  /** The usual latency follows in about two seconds, so the start of a flood hardly raises it. */
-  private static final int USUAL_LATENCY_TICKS = 40;
-
   private long thresholdNanos = MIN_THRESHOLD_NANOS;
   private int thresholdAgeTicks;
   private int slowTickCount;
-  private long usualLatencyNanos;
 
   long getThresholdNanos() {
     return thresholdNanos;
-  }
-
-  /** Returns the mean latency of recent appends that were neither slow nor limited. */
-  long getUsualLatencyNanos() {
-    return usualLatencyNanos;
-  }
-
-  /** Ignores a sample between slow ones, which is no evidence that the load fits. */
-  void addUsualLatency(long latencyNanos) {
-    if (slowTickCount == 0) {
-      usualLatencyNanos += (latencyNanos - usualLatencyNanos) / USUAL_LATENCY_TICKS;
-    }
   }
 
   /** Returns whether the loop is congested. */

@@ -45,6 +45,15 @@ public final class SharingDetector {
     return brokerTenants.getFlags(clock.getNanoTime());
   }
 
+  /** Records appends that this broker stores as their leader or follower. */
+  public void recordReceivedBytes(long sizeBytes) {
+    getThroughput().addBytes(sizeBytes);
+  }
+
+  ThroughputMeter getThroughput() {
+    return brokerTenants.getThroughput();
+  }
+
   public void recordLeaderReport(TenantReport leaderReport) {
     brokerTenants.addReport(leaderReport, clock.getNanoTime());
   }

@@ -1,85 +1,77 @@
 package io.seglog.replication.fairness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.seglog.replication.fairness.LatencyTarget.Measurement;
 import io.seglog.runtime.Clock;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sizes the window, the cost that one tenant may have in flight, so that the queues of the links
- * and the logs stay short. The rule is that of FAST TCP: its additive term gives equal windows to
- * leaders that share a disk. The target follows from the latency in a <em>probe</em>, during which
- * the window is small, so slow disks or long links do not count as queueing.
+ * Sizes the window, the cost that one tenant may have in flight, so that appends meet the {@link
+ * LatencyTarget}. The rule is that of FAST TCP: its additive term gives equal windows to leaders
+ * that share a disk. In a periodic <em>probe</em> the window is minimal, which measures the latency
+ * without a queue.
  */
 final class WindowController {
   static final long MIN_WINDOW_COST = 48 << 10;
 
   private static final long ADDED_COST = 8 << 10;
   private static final double MIN_FACTOR = 0.5;
-  private static final double MAX_FACTOR = 1.5;
-  private static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(7);
-  private static final double TARGET_PER_BASE_LATENCY = 1.5;
-
-  /**
-   * A load that has run without congestion must fit the window, also with a backlog to drain.
-   * Otherwise one short overload would never end.
-   */
-  private static final int TARGET_PER_USUAL_LATENCY = 2;
-
+  private static final double MAX_FACTOR = 2;
   private static final long MIN_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   /** Probes start at multiples of this on the wall clock, so all leaders drain their queues. */
-  private static final long PROBE_PERIOD_MILLIS = SECONDS.toMillis(2);
+  private static final long MIN_PROBE_PERIOD_MILLIS = SECONDS.toMillis(2);
 
-  private static final int PROBE_WINDOW_DIVISOR = 4;
-  private static final int PROBE_INTERVAL_COUNT = 3;
+  /** The period doubles until it is this many times as long as the last probe's measurement. */
+  private static final int MIN_PERIOD_PER_PROBE = 16;
+
+  private static final long MIN_PROBE_NANOS = MILLISECONDS.toNanos(70);
 
   /** Longer, because the other leaders may detect the congestion some ticks later. */
-  private static final int FIRST_PROBE_INTERVAL_COUNT = 6;
+  private static final long MIN_FIRST_PROBE_NANOS = MILLISECONDS.toNanos(150);
 
-  /** A probe continues while each interval has at most this fraction of the lowest latency. */
+  /** A probe continues while each interval has at most this fraction of the last one's latency. */
   private static final double DRAINING_FACTOR = 0.8;
 
   private final Clock clock;
+  private final ThroughputMeter throughput;
   private final long maxWindowCost;
-  private final long minTargetNanos;
+  private final LatencyTarget target = new LatencyTarget();
   private long windowCost = MIN_WINDOW_COST;
 
   private long intervalStartNanos;
+  private long intervalStartBytes;
   private long latencySumNanos;
   private int sampleCount;
 
   private boolean probing;
-  private int remainingProbeIntervalCount;
-
-  // The lowest latency of an interval in the last probe, and in the one before it.
-  private long lowestLatencyNanos = Long.MAX_VALUE;
-  private long previousLowestLatencyNanos;
-
+  private long minProbeEndNanos;
+  private @Nullable Measurement lastProbeInterval;
+  private long periodMillis = MIN_PROBE_PERIOD_MILLIS;
   private long periodIndex;
   private boolean hasWaitedInInterval;
 
-  /** The intervals of this period in which a sender waited, less those in which none did. */
-  private int waitBalance;
+  /** The intervals of this period with a waiting sender or a long latency, less the other ones. */
+  private int queueBalance;
 
-  WindowController(Clock clock, long maxWindowCost, long usualLatencyNanos) {
+  WindowController(Clock clock, ThroughputMeter throughput, long maxWindowCost) {
     this.clock = clock;
+    this.throughput = throughput;
     this.maxWindowCost = Math.max(MIN_WINDOW_COST, maxWindowCost);
-    minTargetNanos = Math.max(MIN_TARGET_NANOS, TARGET_PER_USUAL_LATENCY * usualLatencyNanos);
-    periodIndex = getPeriodIndex();
     intervalStartNanos = clock.getNanoTime();
-    startProbe(FIRST_PROBE_INTERVAL_COUNT);
+    intervalStartBytes = throughput.getTotalBytes();
+    startProbe(MIN_FIRST_PROBE_NANOS);
   }
 
   long getWindowCost() {
-    return probing ? Math.max(MIN_WINDOW_COST, windowCost / PROBE_WINDOW_DIVISOR) : windowCost;
+    return probing ? MIN_WINDOW_COST : windowCost;
   }
 
   long getTargetNanos() {
-    long baseNanos = Math.min(lowestLatencyNanos, previousLowestLatencyNanos);
-    return baseNanos == Long.MAX_VALUE
-        ? minTargetNanos
-        : Math.max(minTargetNanos, (long) (TARGET_PER_BASE_LATENCY * (double) baseNanos));
+    return target.computeTargetNanos(throughput.getMinCapacity());
   }
 
   void recordWait() {
@@ -95,49 +87,81 @@ final class WindowController {
     latencySumNanos += nowNanos - startNanos;
     sampleCount++;
     long meanNanos = Math.max(1, latencySumNanos / sampleCount);
-    if (nowNanos - intervalStartNanos >= Math.max(MIN_INTERVAL_NANOS, 2 * meanNanos)) {
-      completeInterval(meanNanos);
+    long elapsedNanos = nowNanos - intervalStartNanos;
+    if (elapsedNanos >= computeIntervalNanos(meanNanos)) {
+      long brokerBytes = throughput.getTotalBytes();
+      completeInterval(
+          new Measurement(
+              meanNanos, (double) (brokerBytes - intervalStartBytes) / (double) elapsedNanos));
       intervalStartNanos = nowNanos;
+      intervalStartBytes = brokerBytes;
       latencySumNanos = 0;
       sampleCount = 0;
     }
   }
 
-  private void completeInterval(long latencyNanos) {
+  private void completeInterval(Measurement interval) {
     if (probing) {
-      probing =
-          --remainingProbeIntervalCount > 0
-              || latencyNanos < DRAINING_FACTOR * (double) lowestLatencyNanos;
-      lowestLatencyNanos = Math.min(latencyNanos, lowestLatencyNanos);
+      continueProbe(interval);
     } else {
-      double factor =
-          Math.clamp(
-              Math.sqrt((double) getTargetNanos() / (double) latencyNanos), MIN_FACTOR, MAX_FACTOR);
-      // A window that delays nobody has not been tested, so it grows only by the additive term.
-      double scaledCost =
-          (double) windowCost * (hasWaitedInInterval ? factor : Math.min(1, factor));
-      windowCost = Math.clamp((long) scaledCost + ADDED_COST, MIN_WINDOW_COST, maxWindowCost);
-      waitBalance += hasWaitedInInterval ? 1 : -1;
-    }
-
-    hasWaitedInInterval = false;
-    if (periodIndex != getPeriodIndex()) {
-      periodIndex = getPeriodIndex();
-      if (waitBalance > 0) {
-        startProbe(PROBE_INTERVAL_COUNT);
+      adaptWindow(interval);
+      if (periodIndex != getPeriodIndex()) {
+        periodIndex = getPeriodIndex();
+        if (queueBalance > 0) {
+          startProbe(MIN_PROBE_NANOS);
+        }
+        queueBalance = 0;
       }
-      waitBalance = 0;
     }
+    hasWaitedInInterval = false;
   }
 
-  private void startProbe(int intervalCount) {
+  private void adaptWindow(Measurement interval) {
+    // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
+    double minFactor = interval.rate() < throughput.getMinCapacity() ? 1 : MIN_FACTOR;
+    // A window that delays nobody has not been tested, so it grows only by the additive term.
+    double maxFactor = hasWaitedInInterval ? MAX_FACTOR : 1;
+    double targetRatio = (double) getTargetNanos() / (double) interval.latencyNanos();
+    double factor = Math.clamp(Math.sqrt(targetRatio), minFactor, maxFactor);
+    windowCost =
+        Math.clamp(
+            (long) ((double) windowCost * factor) + ADDED_COST, MIN_WINDOW_COST, maxWindowCost);
+    boolean hasQueued =
+        hasWaitedInInterval || interval.latencyNanos() > CongestionDetector.MIN_THRESHOLD_NANOS;
+    queueBalance += hasQueued ? 1 : -1;
+  }
+
+  private void startProbe(long minDurationNanos) {
     probing = true;
-    remainingProbeIntervalCount = intervalCount;
-    previousLowestLatencyNanos = lowestLatencyNanos;
-    lowestLatencyNanos = Long.MAX_VALUE;
+    minProbeEndNanos = clock.getNanoTime() + minDurationNanos;
+    lastProbeInterval = null;
+  }
+
+  /** Ends the probe once the queues have drained. */
+  private void continueProbe(Measurement interval) {
+    Measurement previous = lastProbeInterval;
+    lastProbeInterval = interval;
+    if (previous == null
+        || clock.getNanoTime() - minProbeEndNanos < 0
+        || interval.latencyNanos() < DRAINING_FACTOR * (double) previous.latencyNanos()) {
+      return;
+    }
+    probing = false;
+    Measurement probe = interval.combineWith(previous);
+    target.addProbe(probe);
+    long probeMillis = NANOSECONDS.toMillis(2 * computeIntervalNanos(probe.latencyNanos()));
+    periodMillis = MIN_PROBE_PERIOD_MILLIS;
+    while (periodMillis < MIN_PERIOD_PER_PROBE * probeMillis) {
+      periodMillis *= 2;
+    }
+    periodIndex = getPeriodIndex();
+  }
+
+  private static long computeIntervalNanos(long latencyNanos) {
+    return Math.max(MIN_INTERVAL_NANOS, 2 * latencyNanos);
   }
 
   private long getPeriodIndex() {
-    return clock.getEpochMillis() / PROBE_PERIOD_MILLIS;
+    return clock.getEpochMillis() / periodMillis;
   }
 }

@@ -177,6 +177,7 @@ final class LeaderStream {
     }
     if (payload.isReadable()) {
       verifyChecksum(payload);
+      context.sharing().recordReceivedBytes(payload.readableBytes());
     }
     long previousEntryCount = receivedEntryCount;
     int prefetchedIndex = 0;

@@ -119,10 +119,23 @@ final class AppendSchedulerTest {
           for (String prefix : List.of("first.", "second.", "third.")) {
             sendBatch(new AppendSender(null), prefix, LARGE_BATCH_BYTES);
           }
-          sendBatch(new AppendSender(null), "fourth.", 100);
+          sendBatch(new AppendSender(null), "fourth.", LARGE_BATCH_BYTES / 10);
         };
 
     assertThat(runTicks(3, load)).isFalse();
+  }
+
+  @Test
+  void limitsEqualTeamsBesideLightOne() {
+    Runnable load =
+        () -> {
+          for (String prefix : List.of("first.", "second.", "third.")) {
+            sendBatch(new AppendSender(null), prefix, LARGE_BATCH_BYTES);
+          }
+          sendBatch(new AppendSender(null), "light.", 100);
+        };
+
+    assertThat(runTicks(3, load)).isTrue();
   }
 
   private void startLimits() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Beside a flood, a light team's p99 at most triples, or stays below 25 ms. */
@@ -52,6 +53,16 @@ class AppendShareTest {
             cluster.startFlood(floodTopics.get(index % 2), 1, LARGE_VALUE_BYTES, 5);
           }
         });
+  }
+
+  @Test
+  void protectsLightTeamFromSeveralEqualFloods() {
+    limitDisks();
+    List<String> topics = List.of(FLOOD_TOPIC, "second.events", "third.events");
+    topics.forEach(topic -> cluster.createTopic(topic, 24));
+
+    requireIsolation(
+        () -> topics.forEach(topic -> cluster.startFlood(topic, 24, LARGE_VALUE_BYTES, 100)));
   }
 
   @Test
@@ -335,6 +346,34 @@ class AppendShareTest {
 
     assertThat(cluster.takeFloodBytes().getOrDefault(FLOOD_TOPIC, 0L))
         .isGreaterThan(loneBytes * 9 / 10);
+  }
+
+  /** As on an overloaded host, most of the latency remains however short the queues are. */
+  @ParameterizedTest
+  @CsvSource({"4, 60", "20, 75", "60, 75"})
+  void keepsThroughputOfLimitedFloodIfSyncsVary(int maxSyncMillis, int minPercent) {
+    long unlimitedBytes = measureFloodBytes(maxSyncMillis, /* sharesAppends= */ false);
+
+    long limitedBytes = measureFloodBytes(maxSyncMillis, /* sharesAppends= */ true);
+
+    assertThat(cluster.sumPauses()).containsKey("flood.");
+    assertThat(limitedBytes).isGreaterThan(unlimitedBytes * minPercent / 100);
+  }
+
+  /** Returns the bytes of a flood's first six seconds beside a light team. */
+  private long measureFloodBytes(int maxSyncMillis, boolean sharesAppends) {
+    cluster = new SharedCluster(1, sharesAppends);
+    cluster.createTopic(LIGHT_TOPIC, RANGE_COUNT);
+    cluster.createTopic(FLOOD_TOPIC, 24);
+    limitDisks();
+    for (SimulatedBroker broker : cluster.getBrokers()) {
+      broker.getMachine().getDisk().setLatency(Duration.ZERO, Duration.ofMillis(maxSyncMillis));
+    }
+    cluster.startSteadyLoad(LIGHT_TOPIC, RANGE_COUNT, 200, Duration.ofMillis(10), _ -> {});
+    cluster.fixture.runSeconds(2);
+    cluster.startFlood(FLOOD_TOPIC, 24, LARGE_VALUE_BYTES, 300);
+    cluster.fixture.runSeconds(6);
+    return cluster.takeFloodBytes().getOrDefault(FLOOD_TOPIC, 0L);
   }
 
   private void limitDisks() {
