@@ -39,25 +39,42 @@ class KafkaFuzzTest extends FuzzTestBase {
           Uuid.ZERO_UUID,
           new Uuid(1, 2));
 
+  private List<String> softwareNames = List.of(SimulatedKafkaClient.JAVA, "librdkafka", "other");
+
   @Test
   void survivesRandomRequests() {
+    assertThat(sendRandomRequests(ROUND_COUNT)).isEmpty();
+  }
+
+  @Test
+  void survivesRandomRequestsThroughGateway() {
+    softwareNames = List.of(SimulatedKafkaClient.UNNAMED, SimulatedKafkaClient.AIOKAFKA);
+    assertThat(sendRandomRequests(ROUND_COUNT / 3))
+        .doesNotContain(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.OFFSET_COMMIT);
+  }
+
+  /** Returns the advertised APIs that got no response. */
+  private List<ApiKeys> sendRandomRequests(int roundCount) {
     fixture.createTopic(FUZZED_TOPIC);
     var apis =
         new ArrayList<>(
             ((ApiVersionsResponseData) openConnection().callApi(new ApiVersionsRequestData(), 0))
                 .apiKeys());
     Set<Short> answeredKeys = new TreeSet<>();
-    for (int round = 0; round < ROUND_COUNT; round++) {
+    for (int round = 0; round < roundCount; round++) {
       var api = sampler.drawElement(apis);
       ApiKeys key = ApiKeys.forId(api.apiKey());
       // Most requests should find their topic.
-      if ((key != ApiKeys.DELETE_TOPICS || round > ROUND_COUNT * 0.8)
+      if ((key != ApiKeys.DELETE_TOPICS || round > roundCount * 0.8)
           && sendRequests(key, api.maxVersion())) {
         answeredKeys.add(key.id);
       }
     }
 
-    assertThat(answeredKeys).hasSameSizeAs(apis);
+    return apis.stream()
+        .map(api -> ApiKeys.forId(api.apiKey()))
+        .filter(key -> !answeredKeys.contains(key.id))
+        .toList();
   }
 
   private boolean sendRequests(ApiKeys key, short maxVersion) {
@@ -85,7 +102,7 @@ class KafkaFuzzTest extends FuzzTestBase {
         fixture.cluster,
         environment,
         sampler.drawElement(fixture.cluster.getBrokers()),
-        sampler.drawElement(List.of(SimulatedKafkaClient.JAVA, "librdkafka", "other")));
+        sampler.drawElement(softwareNames));
   }
 
   private Struct drawStruct(Schema schema) {

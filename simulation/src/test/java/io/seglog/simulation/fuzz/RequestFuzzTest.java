@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.MessageType;
@@ -28,6 +29,7 @@ import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.LoadGroupRequest;
 import io.seglog.protocol.message.MeasureBrokersRequest;
+import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeWatchRequest;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
@@ -36,11 +38,13 @@ import io.seglog.protocol.message.ResumeLinkRequest;
 import io.seglog.protocol.message.RetriedSend;
 import io.seglog.protocol.message.ScanProducersRequest;
 import io.seglog.protocol.message.ShardInventoryRequest;
+import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.SurveyShardRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -56,7 +60,7 @@ class RequestFuzzTest extends FuzzTestBase {
   private static final Set<MessageType> EXCLUDED_TYPES =
       EnumSet.of(MessageType.MANAGE_BROKER, MessageType.CHANGE_CLUSTER_SETTINGS);
 
-  /** The other peer requests change replicas or shards, which trust their sender. */
+  /** The other peer requests change replicas or Raft groups, which trust their sender. */
   private static final Map<MessageType, Message> PEER_REQUESTS =
       Map.ofEntries(
           Map.entry(MessageType.REPORT_SLOW_LINK, ReportSlowLinkRequest.getDefaultInstance()),
@@ -111,18 +115,60 @@ class RequestFuzzTest extends FuzzTestBase {
     sendRequests(createPeerNode(), new EnumMap<>(PEER_REQUESTS));
   }
 
+  /** The accepted writes become commands in the shard's log, and records of its snapshot. */
+  @Test
+  void survivesRandomShardOperations() {
+    FuzzInputs operations = createInputsWithTopic();
+    RpcNode rpc = createPeerNode();
+    Set<Operation.KindCase> acceptedKinds = EnumSet.noneOf(Operation.KindCase.class);
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      var operation =
+          (Operation)
+              drawRequest(operations, Operation.getDefaultInstance(), round > ROUND_COUNT * 0.8);
+      for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+        rpc.call(
+            Endpoint.ofControlLoop(getContext(broker).info()),
+            Operations.SHARD_REQUEST,
+            ShardRequest.newBuilder().addOperations(operation).build(),
+            Duration.ofSeconds(1).toNanos(),
+            result -> {
+              if (result.isSuccess()
+                  && result.getValue().getOutcomesList().stream()
+                      .anyMatch(answer -> !answer.hasFailure())) {
+                acceptedKinds.add(operation.getKindCase());
+              }
+            });
+      }
+      assertThatCode(this::runRound).as(operation::toString).doesNotThrowAnyException();
+    }
+    assertThat(acceptedKinds).contains(Operation.KindCase.REGISTER, Operation.KindCase.GET_RANGE);
+  }
+
+  /** Most requests should find their topic. */
+  private static Message drawRequest(FuzzInputs requests, Message prototype, boolean allowsDelete) {
+    Message request = requests.drawMessage(prototype);
+    return !allowsDelete && request instanceof Operation operation && operation.hasDeleteTopic()
+        ? drawRequest(requests, prototype, allowsDelete)
+        : request;
+  }
+
+  private FuzzInputs createInputsWithTopic() {
+    TopicId topicId = TopicId.fromKey(fixture.createTopic(FUZZED_TOPIC).getTopicId());
+    return new FuzzInputs(sampler, List.of(topicId.toKey(), topicId.getRangeId(0).toKey()));
+  }
+
   private void sendRequests(RpcNode rpc, Map<MessageType, Message> prototypes)
       throws InvalidProtocolBufferException {
-    TopicId topicId = TopicId.fromKey(fixture.createTopic(FUZZED_TOPIC).getTopicId());
-    var requests = new FuzzInputs(sampler, List.of(topicId.toKey(), topicId.getRangeId(0).toKey()));
+    FuzzInputs requests = createInputsWithTopic();
     var types = new ArrayList<>(prototypes.keySet());
     Set<MessageType> servedTypes = EnumSet.noneOf(MessageType.class);
-    for (int round = 0; round < ROUND_COUNT / 4; round++) {
+    int roundCount = ROUND_COUNT / 4;
+    for (int round = 0; round < roundCount; round++) {
       MessageType type =
           sampler.drawBoolean(0.3) && types.contains(MessageType.METADATA)
               ? MessageType.METADATA
               : sampler.drawElement(types);
-      Message request = requests.drawMessage(prototypes.get(type));
+      Message request = drawRequest(requests, prototypes.get(type), round > roundCount * 0.8);
       BrokerInfo broker = getContext(sampler.drawElement(fixture.cluster.getBrokers())).info();
       // Empty keeps the fields of any message as unknown ones.
       var method = new RpcMethod<>(type, Empty.parser(), Empty.parser());
