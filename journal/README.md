@@ -1,7 +1,7 @@
 # Design journal
 
 Each file records one decision or check: the problem, the options with their numbers, and what failed. A file describes the code of its time; [docs](../docs) describes today's.
-[bugs](bugs) has one file per bug, each with its status. The open ones are the [known issues](../docs/known-issues.md).
+[The bugs](bugs/README.md) have an index of their own.
 
 ## Data path and replication
 
