@@ -20,8 +20,7 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description =
-        "Measures systems alternately on 6 nodes of 2 cores, and writes results.md and one plot per"
-            + " workload.",
+        "Measures systems alternately on 6 nodes of 2 cores, and writes results.md and phases.csv.",
     footer = "  bin/compare --workloads main --systems seglog,pulsar -- --duration 20s")
 public final class CompareCommand implements Callable<Integer> {
   private static final String GENERATOR_HEAP_SIZE = "16g";
@@ -91,8 +90,14 @@ public final class CompareCommand implements Callable<Integer> {
 
   private boolean runBenchmark(Contender contender, String workload) throws IOException {
     System.err.println("== " + contender + " on " + workload);
-    List<String> command = createCommand(contender, Workload.load(workload, Map.of()));
+    // seglog bench starts one team per broker, and a peer must get the same load.
+    Map<String, String> overrides =
+        workload.equals("teams")
+            ? Map.of("teams", String.valueOf(PeerProcesses.BROKER_COUNT))
+            : Map.of();
+    List<String> command = createCommand(contender, Workload.load(workload, overrides));
     Collections.addAll(command, "--workload", workload, "--keep-topics");
+    overrides.forEach((key, value) -> command.add("--workload-set=" + key + "=" + value));
     command.addAll(benchOptions);
     Path resultFile = Files.createTempFile(outputDirectory, contender + ".", ".json");
     Process process =
@@ -128,7 +133,10 @@ public final class CompareCommand implements Callable<Integer> {
     if (contender != Contender.SEGLOG && contender != Contender.PULSAR) {
       command.addAll(KAFKA_CLIENT_OPTIONS);
       long batchBytes =
-          KAFKA_BATCH_MEMORY_BYTES / workload.topicCount() / workload.rangesPerTopic();
+          KAFKA_BATCH_MEMORY_BYTES
+              / workload.teamCount()
+              / workload.topicCount()
+              / workload.rangesPerTopic();
       command.add("--kafka-property=batch.size=" + Math.clamp(batchBytes, 16 << 10, 128 << 10));
     }
     return command;

@@ -14,35 +14,31 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 
-/** Summarizes the result files of a comparison as a Markdown table and one plot per workload. */
+/** Summarizes the result files of a comparison as a Markdown table and a CSV file of phases. */
 final class ComparisonReport {
-  private static final String HEADER =
+  private static final String TABLE_HEADER =
       """
       | Workload | System | Runs | Records/s | Saturation | Ack p99, ms | Broker cores | Generator cores |
       |---|---|---|---|---|---|---|---|
       """;
+  private static final String PHASE_HEADER =
+      "workload,system,run,offered_per_second,acknowledged_per_second,ack_p50_millis,ack_p99_millis,end_to_end_p50_millis,end_to_end_p99_millis,broker_cores,generator_cores,steal_cores\n";
 
   private ComparisonReport() {}
 
   /** Writes the report into {@code directory}, and returns its table. */
   static String writeReport(Path directory) throws IOException {
-    var table = new StringBuilder(HEADER);
+    var table = new StringBuilder(TABLE_HEADER);
+    var phaseLines = new StringBuilder(PHASE_HEADER);
     for (var workload : readReports(directory).entrySet()) {
-      var plot = new LatencyPlot(workload.getKey());
       workload
           .getValue()
           .forEach((contender, reports) -> {
             table.append(formatRow(workload.getKey(), contender, reports));
-            plot.addSeries(
-                contender.toString(),
-                reports.stream()
-                    .flatMap(report -> report.phases().stream())
-                    .filter(phase ->
-                        phase.offeredPerSecond() != null && !phase.name().equals("warm-up"))
-                    .toList());
+            phaseLines.append(formatPhases(workload.getKey(), contender, reports));
           });
-      Files.writeString(directory.resolve(workload.getKey() + ".svg"), plot.formatSvg());
     }
+    Files.writeString(directory.resolve("phases.csv"), phaseLines);
     Files.writeString(directory.resolve("results.md"), table);
     return table.toString();
   }
@@ -79,6 +75,35 @@ final class ComparisonReport {
             formatSpread(reports, 1, report -> report.result().acknowledgementMillis().p99()),
             formatSpread(reports, 1, report -> report.result().brokerCpuCores()),
             formatSpread(reports, 1, report -> report.result().generatorCpuCores()));
+  }
+
+  /** Formats one CSV line per open-loop phase. */
+  private static String formatPhases(
+      String workload, Contender contender, List<BenchReport> reports) {
+    var lines = new StringBuilder();
+    for (int runIndex = 0; runIndex < reports.size(); runIndex++) {
+      for (PhaseResult phase : reports.get(runIndex).phases()) {
+        if (phase.offeredPerSecond() != null && !phase.name().equals("warm-up")) {
+          lines.append(
+              String.format(
+                  Locale.ROOT,
+                  "%s,%s,%d,%d,%d,%.1f,%.1f,%.1f,%.1f,%.2f,%.1f,%.1f\n",
+                  workload,
+                  contender,
+                  runIndex + 1,
+                  phase.offeredPerSecond(),
+                  phase.acknowledgedPerSecond(),
+                  phase.acknowledgementMillis().p50(),
+                  phase.acknowledgementMillis().p99(),
+                  phase.endToEndMillis().p50(),
+                  phase.endToEndMillis().p99(),
+                  phase.brokerCpuCores(),
+                  phase.generatorCpuCores(),
+                  phase.stealCpuCores()));
+        }
+      }
+    }
+    return lines.toString();
   }
 
   private static double findPeakRate(BenchReport report) {

@@ -1,6 +1,5 @@
 package io.seglog.systemtests.scale;
 
-import io.seglog.cli.output.SvgImage;
 import io.seglog.systemtests.scale.Timeline.Series;
 import java.util.List;
 import java.util.Locale;
