@@ -8,21 +8,21 @@ import java.util.Map;
 
 /**
  * Sums the reports of all leaders whose appends one broker stores, and decides whether their
- * tenants are <em>unequal</em>: one is <em>light</em>, with a small fraction of the busiest one's
- * rate. Only a light tenant gains from short queues, because a busy one would wait in its sockets
- * instead. The rule has no absolute rate, because on a cold or starved broker all tenants are slow.
- * Thread-safe.
+ * tenants are <em>unequal</em>: one sends more than all others together, or several similar
+ * <em>floods</em> send nearly all, and another is <em>light</em>, with a small fraction of the
+ * busiest one's rate. Only a light tenant gains from short queues, because a busy one would wait in
+ * its sockets instead. The rule has no absolute rate, because on a cold or starved broker all
+ * tenants are slow. Thread-safe.
  */
 public final class BrokerTenants {
   static final int UNEQUAL_FLAG = 1;
   static final int CONGESTED_FLAG = 2;
   static final long PERIOD_NANOS = MILLISECONDS.toNanos(250);
 
-  /** The ratio to a tenant that sends more than all others together. */
-  private static final int MIN_DOMINANT_RATE_RATIO = 4;
+  private static final int MIN_RATE_RATIO = 4;
 
-  /** The ratio among several busy tenants, of which each broker stores unequal parts. */
-  private static final int MIN_RATE_RATIO = 16;
+  /** Limits on a smaller part of the load would hardly shorten the queues. */
+  private static final double MIN_FLOOD_SHARE = 0.9;
 
   /** A newer tenant may not have reached its rate. */
   private static final int MIN_PERIOD_COUNT = 4;
@@ -101,8 +101,12 @@ public final class BrokerTenants {
       busiest = rate.averageCost > busiest.averageCost ? rate : busiest;
       peakSum += rate.peakCost;
     }
-    int minRateRatio =
-        busiest.averageCost > peakSum - busiest.peakCost ? MIN_DOMINANT_RATE_RATIO : MIN_RATE_RATIO;
+    boolean isDominant = busiest.averageCost > peakSum - busiest.peakCost;
+    if (!isDominant && sumFloodCosts(busiest) < MIN_FLOOD_SHARE * (double) peakSum) {
+      return;
+    }
+    // A broker stores unequal parts of equal tenants, so the ratio among several is higher.
+    int minRateRatio = isDominant ? MIN_RATE_RATIO : MIN_RATE_RATIO * MIN_RATE_RATIO;
     for (Rate rate : ratesByKey.values()) {
       long endNanos = rate.lastAppendNanos + MEMORY_NANOS;
       if (rate.periodCount == MIN_PERIOD_COUNT
@@ -111,5 +115,12 @@ public final class BrokerTenants {
         unequalEndNanos = endNanos;
       }
     }
+  }
+
+  private long sumFloodCosts(Rate busiest) {
+    return ratesByKey.values().stream()
+        .mapToLong(rate -> rate.peakCost)
+        .filter(cost -> MIN_RATE_RATIO * cost >= busiest.averageCost)
+        .sum();
   }
 }

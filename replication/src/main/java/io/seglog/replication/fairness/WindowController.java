@@ -117,15 +117,16 @@ final class WindowController {
   }
 
   private void adaptWindow(Measurement interval) {
-    // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
-    double minFactor = interval.rate() < throughput.getMinCapacity() ? 1 : MIN_FACTOR;
     // A window that delays nobody has not been tested, so it grows only by the additive term.
     double maxFactor = hasWaitedInInterval ? MAX_FACTOR : 1;
     double targetRatio = (double) getTargetNanos() / (double) interval.latencyNanos();
-    double factor = Math.clamp(Math.sqrt(targetRatio), minFactor, maxFactor);
+    // It grows faster than it shrinks, so that latencies which vary by themselves do not close it.
+    double factor =
+        Math.clamp(Math.max(targetRatio, Math.sqrt(targetRatio)), MIN_FACTOR, maxFactor);
+    // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
+    long minCost = interval.rate() < throughput.getMinCapacity() ? windowCost : MIN_WINDOW_COST;
     windowCost =
-        Math.clamp(
-            (long) ((double) windowCost * factor) + ADDED_COST, MIN_WINDOW_COST, maxWindowCost);
+        Math.clamp((long) ((double) windowCost * factor) + ADDED_COST, minCost, maxWindowCost);
     boolean hasQueued =
         hasWaitedInInterval || interval.latencyNanos() > CongestionDetector.MIN_THRESHOLD_NANOS;
     queueBalance += hasQueued ? 1 : -1;

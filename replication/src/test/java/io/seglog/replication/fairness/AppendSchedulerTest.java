@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class AppendSchedulerTest {
   private static final int LARGE_BATCH_BYTES = 1 << 20;
@@ -99,12 +101,16 @@ final class AppendSchedulerTest {
     assertThat(readPauseCounts()).hasSize(101);
   }
 
-  @Test
-  void neverLimitsLoopThatManyTenantsOverloadTogether() {
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 1.2})
+  void neverLimitsLoopThatManyTenantsOverloadTogether(double zipfExponent) {
     Runnable load =
         () -> {
           for (int index = 1; index <= 1000; index++) {
-            sendBatch(new AppendSender(null), index + ".", LARGE_BATCH_BYTES / index);
+            sendBatch(
+                new AppendSender(null),
+                index + ".",
+                (int) (LARGE_BATCH_BYTES / Math.pow(index, zipfExponent)));
           }
         };
 
