@@ -29,18 +29,38 @@ A follower learns the commit offset only while it has readers. Keeping its ended
   two aborted records. The test that seals after each step found it at step 9 of 11.
 - A read from another replica can return batches beyond the serving replica's commit offset, whose transactions it does not know. Review found that; such reads are now cut at that offset.
 - The first test of a lost outcome notice sent the next batch on a new connection, and passed with the waiting rule removed. The mutation test showed that, and the test now keeps its connection.
-- The model's mutation "a late batch joins the open transaction" is equivalent for version 2 records, because the producer's epoch also refuses them. Its test uses a late `BEGIN`.
+- The model's mutation "a late batch joins the open transaction" is equivalent for version 2 records, because the producer's epoch also refuses them. Its test lets the producer's state expire first.
 
 ## The offset of `BEGIN`
 
-Three cases of librdkafka's suite compute offsets by counting records and markers, and so miss the offset that `BEGIN` takes. Neither way to save it was built.
+A version 1 batch names no transaction, so AddPartitionsToTxn first wrote a control batch `BEGIN` with the number. Three cases of librdkafka's suite compute offsets by counting records and markers, and failed
+by that offset. It also caused most of the rules for damage and shard recovery, since a range that had lost a `BEGIN` had to guess a number.
 
-| Option | Why not |
+| Option | Assessment |
 |---|---|
 | A `BEGIN` without an offset | Followers acknowledge, quorums commit and recoveries compare replicas by their end offsets. An entry that advances none could be confirmed on no follower, and lost by a seal. |
-| No `BEGIN`; the first batch opens the transaction after a read of the register | A version 1 batch names no transaction, so a late one of an aborted transaction would open the next, in a range that this never added. It would commit with it, which `BEGIN` prevents. The number would also need room in the stored batch. |
+| The number in the 9 unused attribute bits | Too few. A range can be down for any number of the producer's transactions. |
+| The number in the stored producer id and epoch, as in version 2 (chosen) | Every stored batch is then self-describing. The client's epoch need not be stored: a stored number from that epoch on can only be the same producer's. |
+| Finding the number by a register read per Produce request | Simplest, but librdkafka sends one request per partition, and each would occupy three shards. |
+| Finding it in the leader's memory (chosen) | One read per producer and segment. AddPartitionsToTxn raises the number, and confirms the leadership with a round trip instead of an fsync. |
 
-Kafka promises no consecutive offsets to readers of transactions, and the cases pass with that offset added where that was tried.
+We had rejected the removal because a late batch could join a transaction that never added its range, and because the batch had no room for the number. The register now lists the added ranges, in the write that it made anyway.
+Our first plan let AddPartitionsToTxn *set* the number, which would save the read. The model shows why not: after a seal, a late copy of the previous addition gives the next batch an ended number.
+
+The change deleted `number_is_minimum`, `precedes_gap`, `max_begun_number` and the search for ambiguous outcomes. It has these costs:
+
+- Each version 1 batch is copied and checksummed once more on its leader.
+- After an unclean seal that loses a version 1 commit marker, the records before it are hidden if the producer's next transaction follows, as in version 2.
+- Beyond 1,024 ranges in one transaction, a late batch can join it in a range that it has not added. That needs a client that gives up a batch without a new epoch, as KafkaJS does.
+
+| Check | Result |
+|---|---|
+| The model of version 1, with reads, seals and late additions | 1.6 million states without a violation; each of its 8 mutations has one |
+| `RandomTransactionTest` | 80 runs, half with splits, and 100 with three epochs per producer id, so that the stored producer id changes constantly |
+| `bin/fault-suite --clients transactions --brokers 6`, 27 rounds of all 17 faults | 3,705 commits, 2,522 aborts, no violation. An earlier run ended in round 5, because the launcher restarted a broker that was still exiting. |
+| librdkafka's tests 0098, 0103 and 0129 | All pass |
+
+Four mutations survived at first. One test sent the outcome notice that it was meant to lose, and three rules had gained a second guard or another symptom.
 
 ## Measurements
 

@@ -31,6 +31,8 @@ The name is still lost if those brokers have restarted or unloaded the range. St
 
 ## A version 1 transaction without its BEGIN
 
+Stored batches [now name their transaction](range-transactions.md#the-offset-of-begin), which has replaced the rules of this section.
+
 The suspicion was right. A version 1 batch names only an epoch, which many transactions share. If the rebuild's scan started after the `BEGIN`, it took the epoch's first number, or that of an entry
 that was open in the source. The range then got *that* transaction's outcome, and a `read_committed` consumer received a record of an undecided one. A trim suffices, and no disk need be lost.
 

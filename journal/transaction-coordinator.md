@@ -57,7 +57,7 @@ With version 2 and 15 s of warm-up on a busy host, Kafka still reached only 24 t
 after only some hundred transactions. So 32 producers should warm it up first, on an idle host.
 
 **Held.** Spring with both group protocols copied 4,000 records once, across rollbacks, a rebalance, and kills of the group's coordinator and of a job. Four KafkaJS producers ended 2,320 transactions across two kills and a pause of 9 s,
-with no lost, torn, repeated or aborted record visible, and the right offsets. The three failing cases of librdkafka's suite are all off by the offset of `BEGIN`; the two of test 0103 pass with that offset added.
+with no lost, torn, repeated or aborted record visible, and the right offsets. Three cases of librdkafka's suite failed by [the offset of `BEGIN`](range-transactions.md#the-offset-of-begin), which has since been removed.
 `WireProducer` rightly keeps its connection after a resend request, because only clients that do so get one.
 
 **Left as it is.** A native fetch that returns the committed offset while another is pending is not wrong: the pending one may still abort, and native members deliver at least once.

@@ -10,8 +10,7 @@ Not covered: the register, group offsets, expiry, compaction, the lookup of
 aborts in sealed segments, and the seal protocol itself.
 
 Each mutation drops one rule and must yield a counterexample, which is printed
-as a test scenario. Arguments select models by name: version1, version2. Most of
-the run time goes to the 4 million states of range_forgets_last_number.
+as a test scenario. Arguments select models by name: version1, version2.
 """
 import sys
 from collections import deque
@@ -46,27 +45,34 @@ VERSION_1_MUTATIONS = (
     "add_applies_to_current_number",
     "add_is_answered_before_number_is_stored",
     "timeout_keeps_epoch",
-    "add_is_answered_before_begin_commits",
-    "range_forgets_last_number",
+    "replaced_leader_answers_add",
+    "add_replaces_register_read",
+    "read_discards_concurrent_add",
     "client_aborts_without_epoch_bump",
 )
-DATA, BEGIN, MARKER, ADD, END = "DATA", "BEGIN", "MARKER", "ADD", "END"
+DATA, MARKER, ADD, END = "DATA", "MARKER", "ADD", "END"
 
 
 class Record(NamedTuple):
     kind: str
     number: int
-    epoch: int = 0
     transaction: int = NO_NUMBER  # The client's view, which only deduplication and the checks use.
     outcome: str = NO_OUTCOME
+
+
+class BegunNumber(NamedTuple):
+    """The leader's entry for a version 1 producer, which only its memory holds."""
+    epoch: int
+    number: int = NO_NUMBER
+    running_read: int | None = None  # The number that the read will return.
 
 
 class Range(NamedTuple):
     log: tuple[Record, ...] = ()
     commit_offset: int = 0
     open_number: int = NO_NUMBER
-    open_epoch: int = 0
     min_number: int = 0
+    begun: BegunNumber | None = None
 
 
 class Message(NamedTuple):
@@ -81,28 +87,31 @@ class Message(NamedTuple):
 class ParticipantState(NamedTuple):
     outcomes: tuple[str, ...] = ()  # Indexed by number.
     begun_number: int = 0
+    added_ranges: frozenset[int] = frozenset()  # Those of the begun number.
     ranges: tuple[Range, ...] = (Range(), Range())
     messages: frozenset[Message] = frozenset()
     epoch: int = 0
     connection_number: int = 0
     transaction: int = 0
     sent_count: int = 0
+    is_add_answered: bool = False  # By the leader of the next range, for the connection's number.
     requests: tuple[str, ...] = ()  # The outcome that the client requested, per transaction.
     results: tuple[str, ...] = ()  # The outcome that it was told.
 
 
-def apply_record(r: Range, record: Record, mutation: str) -> Range:
+def apply_record(r: Range, record: Record) -> Range:
     r = r._replace(log=r.log + (record,))
     if record.kind == MARKER:
-        min_number = 0 if mutation == "range_forgets_last_number" else record.number + 1
-        return r._replace(open_number=NO_NUMBER, open_epoch=0, min_number=min_number)
-    if r.open_number == NO_NUMBER:
-        return r._replace(open_number=record.number, open_epoch=record.epoch)
-    return r
+        return r._replace(open_number=NO_NUMBER, min_number=record.number + 1)
+    return r._replace(open_number=record.number) if r.open_number == NO_NUMBER else r
 
 
-def append_record(s: ParticipantState, range_index: int, record: Record, mutation: str) -> ParticipantState:
-    return s._replace(ranges=set_item(s.ranges, range_index, apply_record(s.ranges[range_index], record, mutation)))
+def set_range(s: ParticipantState, range_index: int, r: Range) -> ParticipantState:
+    return s._replace(ranges=set_item(s.ranges, range_index, r))
+
+
+def append_record(s: ParticipantState, range_index: int, record: Record) -> ParticipantState:
+    return set_range(s, range_index, apply_record(s.ranges[range_index], record))
 
 
 def has_batch(records: tuple[Record, ...], transaction: int) -> bool:
@@ -129,16 +138,15 @@ def generate_client_steps(
         stored_number = max(s.epoch, s.begun_number) if is_ending else len(s.outcomes)
         yield f"the connection gets number {stored_number}", s._replace(connection_number=stored_number)
     if version == 1 and number != NO_NUMBER:
-        yield "the client reconnects", s._replace(connection_number=NO_NUMBER)
+        yield "the client reconnects", s._replace(connection_number=NO_NUMBER, is_add_answered=False)
     if not is_ending:
         if s.sent_count < range_count:
-            r = s.ranges[s.sent_count]
-            records = r.log if mutation == "add_is_answered_before_begin_commits" else r.log[:r.commit_offset]
-            is_stored = number <= s.begun_number or mutation == "add_is_answered_before_number_is_stored"
-            if version == 2 or (is_stored and Record(BEGIN, number, s.epoch) in records):
+            is_stored = ((number == s.begun_number and s.sent_count in s.added_ranges)
+                         or mutation == "add_is_answered_before_number_is_stored")
+            if version == 2 or (is_stored and s.is_add_answered):
                 batch = Message(DATA, number if version == 2 else NO_NUMBER, s.sent_count, s.epoch, s.transaction)
                 yield f"{name} sends a batch to range {s.sent_count}", s._replace(
-                    messages=s.messages | {batch}, sent_count=s.sent_count + 1)
+                    messages=s.messages | {batch}, sent_count=s.sent_count + 1, is_add_answered=False)
             else:
                 yield f"{name} adds range {s.sent_count}", s._replace(
                     messages=s.messages | {Message(ADD, number, s.sent_count, s.epoch)})
@@ -149,7 +157,8 @@ def generate_client_steps(
             # Since KIP-360, a version 1 client that gives up a batch also bumps its epoch.
             bumps_epoch = (version == 1 and acknowledged_count < s.sent_count
                            and mutation != "client_aborts_without_epoch_bump")
-            yield f"{name} aborts", s._replace(requests=s.requests + (FENCE if bumps_epoch else ABORT,))
+            yield f"{name} aborts", s._replace(
+                requests=s.requests + (FENCE if bumps_epoch else ABORT,), is_add_answered=False)
         return
     end = Message(END, number, epoch=s.epoch, outcome=s.requests[-1])
     yield f"{name} sends EndTxn", s._replace(messages=s.messages | {end})
@@ -171,44 +180,76 @@ def generate_coordinator_steps(s: ParticipantState, mutation: str) -> Iterator[t
                 message.number == current_number or (is_unnumbered and mutation == "end_applies_to_current_number")):
             yield f"an EndTxn decides {message.outcome} for number {current_number}", s._replace(
                 outcomes=s.outcomes + (message.outcome,))
-        if message.kind == ADD and message.number > s.begun_number:
-            yield f"the acceptors store begun number {message.number}", s._replace(begun_number=message.number)
+        if message.kind == ADD and message.number == current_number and not is_fenced(s, message.epoch):
+            earlier_ranges = s.added_ranges if s.begun_number == current_number else frozenset()
+            yield f"the acceptors add range {message.range_index} to number {current_number}", s._replace(
+                begun_number=current_number, added_ranges=earlier_ranges | {message.range_index})
         if message.kind == ADD and is_unnumbered and mutation == "add_applies_to_current_number":
             yield f"an AddPartitionsToTxn gets number {current_number}", s._replace(
                 messages=s.messages | {message._replace(number=current_number)})
-    if any(r.open_number == current_number for r in s.ranges):
+    # Pending offsets can also let a begun transaction time out.
+    is_begun = s.added_ranges and s.begun_number == current_number
+    if is_begun or any(r.open_number == current_number for r in s.ranges):
         outcome = ABORT if mutation == "timeout_keeps_epoch" else FENCE
         yield f"number {current_number} times out", s._replace(outcomes=s.outcomes + (outcome,))
+
+
+def generate_add_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    for message in sorted(s.messages):
+        if message.kind != ADD or message.number == NO_NUMBER:
+            continue
+        index, number = message.range_index, message.number
+        r = s.ranges[index]
+        is_awaited = (message == Message(ADD, s.connection_number, s.sent_count, s.epoch)
+                      and len(s.requests) == s.transaction)
+        answered = s._replace(is_add_answered=s.is_add_answered or is_awaited)
+        begun = r.begun
+        if begun and begun.epoch == message.epoch:
+            begun = begun._replace(number=max(begun.number, number))
+        elif mutation == "add_replaces_register_read":
+            begun = BegunNumber(message.epoch, number)
+        yield f"range {index} gets number {number}", set_range(answered, index, r._replace(begun=begun))
+        if mutation == "replaced_leader_answers_add":
+            yield f"an earlier leader of range {index} gets number {number}", answered
+
+
+def generate_read_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
+    """A read that refuses its batch changes no state, so only the others are steps."""
+    for index, r in enumerate(s.ranges):
+        if r.begun and r.begun.running_read is not None:
+            added_number = NO_NUMBER if mutation == "read_discards_concurrent_add" else r.begun.number
+            begun = BegunNumber(r.begun.epoch, max(added_number, r.begun.running_read))
+            yield f"range {index} completes its read", set_range(s, index, r._replace(begun=begun))
+        is_added = s.begun_number == len(s.outcomes) and index in s.added_ranges
+        for epoch in sorted({m.epoch for m in s.messages if m.kind == DATA and m.range_index == index}):
+            if is_added and not is_fenced(s, epoch) and not (r.begun and r.begun.epoch == epoch):
+                yield f"range {index} reads number {s.begun_number}", set_range(
+                    s, index, r._replace(begun=BegunNumber(epoch, running_read=s.begun_number)))
 
 
 def generate_append_steps(
         s: ParticipantState, version: int, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
     for message in sorted(s.messages):
-        if message.kind == END:
+        if message.kind != DATA:
             continue
         index, number = message.range_index, message.number
         r = s.ranges[index]
-        may_open = r.open_number == NO_NUMBER and number >= r.min_number
-        if message.kind == ADD:
-            if may_open:
-                yield f"range {index} appends BEGIN {number}", append_record(
-                    s, index, Record(BEGIN, number, message.epoch), mutation)
-            continue
         if has_batch(r.log, message.transaction):
             continue
-        label = f"range {index} appends the batch of transaction {message.transaction}"
-        batch = Record(DATA, number, message.epoch, message.transaction)
-        is_open = r.open_number != NO_NUMBER
         if version == 1:
-            if is_open and r.open_epoch == message.epoch:
-                yield label, append_record(s, index, batch._replace(number=r.open_number), mutation)
-        elif (may_open or number == r.open_number
-              or (is_open and number > r.open_number and mutation == "next_batch_joins_open_transaction")
-              or (is_open and number < r.open_number and mutation == "late_batch_joins_open_transaction")):
-            yield label, append_record(s, index, batch, mutation)
+            if not r.begun or r.begun.epoch != message.epoch or r.begun.running_read is not None:
+                continue
+            number = r.begun.number
+        label = f"range {index} appends the batch of transaction {message.transaction}"
+        batch = Record(DATA, number, message.transaction)
+        is_open = r.open_number != NO_NUMBER
+        if ((not is_open and number >= r.min_number) or number == r.open_number
+                or (is_open and number > r.open_number and mutation == "next_batch_joins_open_transaction")
+                or (is_open and number < r.open_number and mutation == "late_batch_joins_open_transaction")):
+            yield label, append_record(s, index, batch)
         elif is_open and number > r.open_number and mutation == "next_batch_implies_commit":
-            committed = append_record(s, index, Record(MARKER, r.open_number, outcome=COMMIT), mutation)
-            yield label + " after a COMMIT marker", append_record(committed, index, batch, mutation)
+            committed = append_record(s, index, Record(MARKER, r.open_number, outcome=COMMIT))
+            yield label + " after a COMMIT marker", append_record(committed, index, batch)
 
 
 def generate_leader_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
@@ -220,26 +261,27 @@ def generate_leader_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[
                 outcomes.add(ABORT)
             for outcome in sorted(outcomes):
                 marker = Record(MARKER, r.open_number, outcome=COMMIT if outcome == COMMIT else ABORT)
-                yield f"range {index} appends {marker.outcome} {marker.number}", append_record(
-                    s, index, marker, mutation)
+                yield f"range {index} appends {marker.outcome} {marker.number}", append_record(s, index, marker)
         if r.commit_offset < len(r.log):
-            yield f"range {index} commits a batch", s._replace(
-                ranges=set_item(s.ranges, index, r._replace(commit_offset=r.commit_offset + 1)))
+            yield f"range {index} commits a batch", set_range(s, index, r._replace(commit_offset=r.commit_offset + 1))
         # A recovery that includes uncommitted batches equals their commit, followed by this seal.
         sealed = Range(commit_offset=r.commit_offset)
         for record in r.log[:r.commit_offset]:
-            sealed = apply_record(sealed, record, mutation)
+            sealed = apply_record(sealed, record)
         if mutation == "seal_drops_open_transaction":
             sealed = sealed._replace(open_number=NO_NUMBER)
         if mutation == "seal_keeps_uncommitted_marker":
             sealed = r._replace(log=sealed.log)
-        yield f"range {index} is sealed at {r.commit_offset}", s._replace(ranges=set_item(s.ranges, index, sealed))
+        yield f"range {index} is sealed at {r.commit_offset}", set_range(s, index, sealed)
 
 
 def generate_participant_steps(
         s: ParticipantState, version: int, mutation: str) -> Iterator[tuple[str, ParticipantState]]:
     yield from generate_client_steps(s, version, mutation)
     yield from generate_coordinator_steps(s, mutation)
+    if version == 1:
+        yield from generate_add_steps(s, mutation)
+        yield from generate_read_steps(s, mutation)
     yield from generate_append_steps(s, version, mutation)
     yield from generate_leader_steps(s, mutation)
 

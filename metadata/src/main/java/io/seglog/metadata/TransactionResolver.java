@@ -17,8 +17,7 @@ public interface TransactionResolver {
   /**
    * Reads the outcome from the transactional id's register, linearizably. If the transaction is
    * open and {@code ageMillis} exceeds its timeout, this fences the producer and reports the abort.
-   * A number that has not been issued yet is reported as aborted. So is a {@code number_is_minimum}
-   * that can stand for an uncommitted number, whose producer this fences if it is open.
+   * A number that has not been issued yet is reported as aborted.
    *
    * <p>{@code callback} runs exactly once, never inline, and within a few seconds. Every failure is
    * temporary.
@@ -27,4 +26,12 @@ public interface TransactionResolver {
    */
   void resolveOutcome(
       TransactionKey transaction, long ageMillis, Consumer<Result<TransactionOutcome>> callback);
+
+  /**
+   * Reads, linearizably, the open transaction to which a version 1 producer has added a range. It
+   * fails for good if the producer is fenced or has none. {@code callback} runs as for {@link
+   * #resolveOutcome}.
+   */
+  void readBegunNumber(
+      long producerId, short producerEpoch, int rangeHash, Consumer<Result<Long>> callback);
 }

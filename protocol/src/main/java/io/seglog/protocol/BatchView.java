@@ -105,7 +105,9 @@ public final class BatchView {
     return (getAttributes() & TRANSACTIONAL_FLAG) != 0;
   }
 
-  /** Returns whether a broker wrote the batch, to begin or end a transaction. */
+  /**
+   * Returns whether a broker wrote the batch, to end a transaction or to replace aborted records.
+   */
   public boolean isControl() {
     return (getAttributes() & CONTROL_FLAG) != 0;
   }
@@ -148,6 +150,13 @@ public final class BatchView {
 
   public int getBaseSequence() {
     return buffer.getInt(startIndex + BASE_SEQUENCE_INDEX);
+  }
+
+  /** Does not update the checksum. */
+  public void setProducer(long producerId, short producerEpoch) {
+    buffer
+        .setLong(startIndex + PRODUCER_ID_INDEX, producerId)
+        .setShort(startIndex + PRODUCER_EPOCH_INDEX, producerEpoch);
   }
 
   /** Makes the batch idempotent with producer epoch 0, and updates the checksum. */

@@ -17,11 +17,16 @@ public final class TransactionNumbers {
   }
 
   /**
-   * Returns the number of a version 2 batch. A version 1 producer keeps its epoch, so its batches
-   * belong to a number that is at least this one.
+   * Returns the number of a stored batch. A version 1 producer keeps its epoch, so the batches that
+   * it sends belong to a number that is at least this one.
    */
   public static long computeNumber(long producerId, int producerEpoch) {
     return Integer.toUnsignedLong((int) producerId) * EPOCH_COUNT + producerEpoch;
+  }
+
+  /** Returns how the register of a version 1 transaction names a range. */
+  public static int computeRangeHash(String topicName, int rangeIndex) {
+    return TopicNames.hashName(topicName + "/" + rangeIndex);
   }
 
   public static long computeProducerId(int hash, long number) {

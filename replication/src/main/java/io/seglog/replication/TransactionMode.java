@@ -4,7 +4,7 @@ package io.seglog.replication;
 public enum TransactionMode {
   /** A transactional batch is refused. */
   NONE,
-  /** The batch needs an open transaction of its epoch. */
+  /** The batch is stored under the number of the transaction that its producer has begun. */
   VERSION_1,
   /** The batch opens the transaction that its epoch encodes (KIP-890). */
   VERSION_2

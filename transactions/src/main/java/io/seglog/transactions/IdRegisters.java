@@ -165,7 +165,7 @@ final class IdRegisters {
   /** Takes note of a chosen state. */
   void recordState(IdState state, boolean isWritten) {
     int hash = state.computeHash();
-    // The batches of a version 1 producer keep the producer id of its first number.
+    // A version 1 producer keeps the producer id of its first number.
     LongStream.of(
             state.record().getPreviousNumber(),
             state.record().getOwnerNumber(),

@@ -9,11 +9,11 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.PendingOffsets;
-import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdRecord;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A value of a transactional id's register, with its queries and its pure transitions. */
@@ -24,6 +24,9 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   static final int MAX_ABORT_COUNT = 1024;
 
   static final int MAX_GROUP_COUNT = 1024;
+
+  /** A version 1 transaction with this many ranges includes every range. */
+  static final int MAX_RANGE_COUNT = 1024;
 
   /** A next value, which may be the same one, and the answer that it justifies. */
   record Transition<T>(IdState state, Result<T> result) {}
@@ -109,6 +112,21 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
                         .formatted(producer.epoch(), Failures.quoteText(group))));
   }
 
+  /** Returns the transaction that a version 1 producer's batches join in a range. */
+  Result<Long> findBegunNumber(long producerId, short epoch, int rangeHash) {
+    boolean isAdded =
+        isCurrentBegun()
+            && (record.getRangeHashesCount() == MAX_RANGE_COUNT
+                || record.getRangeHashesList().contains(rangeHash));
+    return checkOwner(new TransactionalProducer(transactionalId, producerId, epoch))
+        .flatMap(_ ->
+            isAdded
+                ? Result.ofValue(getCurrentNumber())
+                : Result.ofFailure(
+                    ErrorCode.INVALID_TRANSACTION_STATE,
+                    "no open transaction of epoch=%d includes the partition".formatted(epoch)));
+  }
+
   /** InitProducerId. Returns the producer's first number. */
   Transition<Long> initializeProducer(
       @Nullable TransactionalProducer expected, int timeoutMillis, long requestId) {
@@ -132,14 +150,22 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
 
   /** AddPartitionsToTxn, or AddOffsetsToTxn if there is a {@code group}. */
   Transition<NumberCheck> beginTransaction(
-      TransactionalProducer producer, long connectionNumber, @Nullable String group) {
+      TransactionalProducer producer,
+      long connectionNumber,
+      List<Integer> rangeHashes,
+      @Nullable String group) {
     Result<Empty> ownership = checkOwner(producer);
     long number = getCurrentNumber();
     if (ownership.isFailure() || connectionNumber != number) {
       return keepState(ownership.map(_ -> new NumberCheck(false, number)));
     }
-    TransactionalIdRecord.Builder next =
-        record.toBuilder().setBegunNumber(number).setMaxBegunNumber(number);
+    TransactionalIdRecord.Builder next = record.toBuilder().setBegunNumber(number);
+    next.clearRangeHashes()
+        .addAllRangeHashes(
+            Stream.concat(record.getRangeHashesList().stream(), rangeHashes.stream())
+                .distinct()
+                .limit(MAX_RANGE_COUNT)
+                .toList());
     if (group != null && !next.getGroupHashesList().contains(TopicNames.hashName(group))) {
       if (next.getGroupHashesCount() == MAX_GROUP_COUNT) {
         return keepState(
@@ -199,7 +225,7 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
               "transactional id %s has %d abort intervals, and the shards have no memory for more"
                   .formatted(Failures.quoteText(transactionalId), record.getAbortsCount())));
     }
-    TransactionalIdRecord.Builder next = record.toBuilder().clearGroupHashes();
+    TransactionalIdRecord.Builder next = record.toBuilder().clearGroupHashes().clearRangeHashes();
     return new Transition<>(
         withRecord(commits ? next.setCurrentNumber(number + 1) : abortCurrent(next)), success);
   }
@@ -211,31 +237,6 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
 
   boolean isTimedOut(long number, long ageMillis) {
     return number == getCurrentNumber() && ageMillis >= record.getTimeoutMillis();
-  }
-
-  /** Returns whether the batches of {@code transaction} can belong to several numbers. */
-  boolean isAmbiguous(TransactionKey transaction) {
-    return transaction.getNumberIsMinimum() && record.getMaxBegunNumber() > transaction.getNumber();
-  }
-
-  /** Aborts the open number if {@code transaction} may be it, because a range hides that. */
-  IdState abortIfAmbiguous(TransactionKey transaction) {
-    return isAmbiguous(transaction) && isCurrentBegun()
-        ? applyTimeout(getCurrentNumber(), /* ageMillis= */ Long.MAX_VALUE)
-        : this;
-  }
-
-  /** Reports a commit only if all numbers that an ambiguous transaction can have are committed. */
-  TransactionOutcome computeAmbiguousOutcome(TransactionKey transaction) {
-    long lastNumber = record.getMaxBegunNumber();
-    return transaction.getNumber() >= record.getUnpagedNumber()
-            && lastNumber < getCurrentNumber()
-            && record.getAbortsList().stream()
-                .noneMatch(interval ->
-                    interval.getFirstNumber() <= lastNumber
-                        && getEnd(interval) > transaction.getNumber())
-        ? TransactionOutcome.TRANSACTION_COMMITTED
-        : TransactionOutcome.TRANSACTION_ABORTED;
   }
 
   /** Aborts the open transaction. Only a producer without an expected epoch can take the id. */
@@ -301,7 +302,8 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
         .setOwnerNumber(next.getCurrentNumber())
         .clearRequestId()
         .clearBegunNumber()
-        .clearGroupHashes();
+        .clearGroupHashes()
+        .clearRangeHashes();
   }
 
   private static TransactionalIdRecord.Builder abortCurrent(TransactionalIdRecord.Builder next) {

@@ -52,6 +52,15 @@ final class LoopResolver implements TransactionResolver {
         .execute(() -> coordinator.resolveOutcome(transaction, ageMillis, respond));
   }
 
+  @Override
+  public void readBegunNumber(
+      long producerId, short producerEpoch, int rangeHash, Consumer<Result<Long>> callback) {
+    Consumer<Result<Long>> respond = rpc.getEnvironment().eventLoop().bindCallback(callback);
+    coordinator
+        .getEventLoop()
+        .execute(() -> coordinator.readBegunNumber(producerId, producerEpoch, rangeHash, respond));
+  }
+
   private void sendParticipants() {
     var requestsByEndpoint = new LinkedHashMap<Endpoint, RegisterParticipantsRequest.Builder>();
     int localId = membership.getLocalMember().getBrokerId();

@@ -23,6 +23,7 @@ import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -157,14 +158,17 @@ public final class TransactionCoordinator {
                 result.map(number -> TransactionalProducer.ofNumber(transactionalId, number))));
   }
 
-  /** Marks a version 1 transaction as begun, and records {@code group} as its participant. */
+  /** Marks a version 1 transaction as begun, and records its ranges and {@code group}. */
   public void beginTransaction(
       TransactionalProducer producer,
       long connectionNumber,
+      List<Integer> rangeHashes,
       @Nullable String group,
       Consumer<Result<NumberCheck>> callback) {
     updateState(
-        producer, state -> state.beginTransaction(producer, connectionNumber, group), callback);
+        producer,
+        state -> state.beginTransaction(producer, connectionNumber, rangeHashes, group),
+        callback);
   }
 
   /** {@code acceptsNewEpoch} is set for a version 2 request. */
@@ -233,7 +237,7 @@ public final class TransactionCoordinator {
     Optional<TransactionOutcome> cached =
         ids.findCachedState(transaction.getProducerId())
             .flatMap(state -> state.findOutcome(number));
-    if (cached.isPresent() && !transaction.getNumberIsMinimum()) {
+    if (cached.isPresent()) {
       callback.accept(Result.ofValue(cached.get()));
       return;
     }
@@ -241,12 +245,7 @@ public final class TransactionCoordinator {
     ids.readIssuer(
         transaction.getProducerId(),
         result -> {
-          if (result.isSuccess() && result.getValue().isAmbiguous(transaction)) {
-            ids.changeState(
-                result.getValue().transactionalId(),
-                state -> state.abortIfAmbiguous(transaction),
-                report);
-          } else if (result.isSuccess() && result.getValue().isTimedOut(number, ageMillis)) {
+          if (result.isSuccess() && result.getValue().isTimedOut(number, ageMillis)) {
             timeoutCount.increment();
             ids.changeState(
                 result.getValue().transactionalId(),
@@ -256,6 +255,17 @@ public final class TransactionCoordinator {
             report.accept(result);
           }
         });
+  }
+
+  /** As {@link TransactionResolver#readBegunNumber}. */
+  void readBegunNumber(
+      long producerId, short producerEpoch, int rangeHash, Consumer<Result<Long>> callback) {
+    ids.readIssuer(
+        producerId,
+        result ->
+            callback.accept(
+                result.flatMap(
+                    state -> state.findBegunNumber(producerId, producerEpoch, rangeHash))));
   }
 
   /** Reports the outcome of {@code transaction} by the result of a read of its issuer. */
@@ -268,8 +278,6 @@ public final class TransactionCoordinator {
       callback.accept(Result.ofFailure(issuer.getFailure()));
     } else if (issuer.isFailure() || !issuer.getValue().hasIssued(transaction.getProducerId())) {
       callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_UNKNOWN));
-    } else if (issuer.getValue().isAmbiguous(transaction)) {
-      callback.accept(Result.ofValue(issuer.getValue().computeAmbiguousOutcome(transaction)));
     } else if (number == issuer.getValue().getCurrentNumber()) {
       callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_OPEN));
     } else if (number > issuer.getValue().getCurrentNumber()) {

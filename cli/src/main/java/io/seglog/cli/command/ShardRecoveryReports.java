@@ -138,11 +138,6 @@ final class ShardRecoveryReports {
                   report.getUnlistedRangeCount(),
                   String.join(", ", report.getUnlistedRangeNamesList())));
     }
-    if (report.getUncertainTransactionCount() > 0) {
-      losses.add(
-          "The commit of %d open transactions whose start or end may be missing from a range. If one is of version 1, read_committed consumers may not get its records there."
-              .formatted(report.getUncertainTransactionCount()));
-    }
     if (report.getMissingSegmentCount() > 0) {
       losses.add(
           report.getMissingSegmentCount()

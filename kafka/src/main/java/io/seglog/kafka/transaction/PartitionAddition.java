@@ -11,6 +11,7 @@ import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -33,8 +34,8 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AddPartitionsToTxnRequest;
 
 /**
- * One AddPartitionsToTxn request. It marks the transaction as begun in its register and, in
- * parallel, opens it in each range. It succeeds once both are durable.
+ * One AddPartitionsToTxn request. It records the ranges in the register of the transaction and, in
+ * parallel, tells each range's leader its number. It succeeds once all have answered.
  */
 public final class PartitionAddition {
   private record Partition(String topicName, int index) {}
@@ -91,10 +92,7 @@ public final class PartitionAddition {
         .sendRequest();
   }
 
-  /**
-   * A client sends no EndTxn after its first addition is refused, so that must open no range: the
-   * transaction would hold consumers until its timeout, which also fences the producer.
-   */
+  /** A client sends no EndTxn after its first addition is refused, so that must begin nothing. */
   private void runAttempt(long number, Consumer<Result<NumberCheck>> callback) {
     finalErrors.clear();
     FanOut.<Map.Entry<String, List<Partition>>, Empty>collectResults(
@@ -117,7 +115,12 @@ public final class PartitionAddition {
 
   private void beginTransaction(long number, Consumer<Result<NumberCheck>> callback) {
     // Without a number, no register has confirmed that the producer id is the client's.
-    List<Partition> openedPartitions = number == NumberCheck.NO_NUMBER ? List.of() : partitions;
+    List<Partition> addedPartitions = number == NumberCheck.NO_NUMBER ? List.of() : partitions;
+    List<Integer> rangeHashes =
+        partitions.stream()
+            .map(partition ->
+                TransactionNumbers.computeRangeHash(partition.topicName(), partition.index()))
+            .toList();
     List<Consumer<Consumer<Result<NumberCheck>>>> steps =
         List.of(
             done ->
@@ -126,11 +129,12 @@ public final class PartitionAddition {
                         context
                             .broker()
                             .transactions()
-                            .beginTransaction(producer, number, /* group= */ null, controlDone),
+                            .beginTransaction(
+                                producer, number, rangeHashes, /* group= */ null, controlDone),
                     done),
             done ->
                 FanOut.<Partition, Empty>collectResults(
-                    openedPartitions,
+                    addedPartitions,
                     (partition, rangeDone) -> beginInRange(partition, number, rangeDone),
                     result -> done.accept(result.map(_ -> new NumberCheck(true, number)))));
     FanOut.<Consumer<Consumer<Result<NumberCheck>>>, Result<NumberCheck>>collectValues(
@@ -170,8 +174,7 @@ public final class PartitionAddition {
     if (result.isSuccess()) {
       return Result.DONE;
     }
-    // After a newer number, the retry learns from the register that it is fenced.
-    if (Failures.isRetryable(result.getFailure()) || result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
+    if (Failures.isRetryable(result.getFailure())) {
       return Result.ofFailure(ErrorCode.COORDINATOR_LOADING, result.getFailure().getMessage());
     }
     Errors error = KafkaErrors.toPartitionError(result.getFailure(), topic);

@@ -12,6 +12,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.transactions.TransactionCoordinator;
 import io.seglog.transactions.TransactionalProducer;
+import java.util.List;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -97,7 +98,9 @@ public record TransactionHandler(AdapterContext context) {
         call,
         producer,
         (number, done) ->
-            getCoordinator().beginTransaction(producer, number, request.groupId(), done),
+            getCoordinator()
+                .beginTransaction(
+                    producer, number, /* rangeHashes= */ List.of(), request.groupId(), done),
         _ -> new AddOffsetsToTxnResponseData());
   }
 

@@ -10,8 +10,6 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.shard.RangeRecord;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,10 +22,8 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
    *
    * @param skippedOffsetCount the distance from the end of the preceding segment
    * @param brokerId a broker with a complete replica; absent if it is compacted or unreadable
-   * @param gapOffset where the last skipped or unreadable offsets before the segment start
    */
-  public record Scan(
-      SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId, OptionalLong gapOffset) {}
+  public record Scan(SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId) {}
 
   /** Returns the state at the segment's base offset, or null if the segment cannot be scanned. */
   public @Nullable ProducerCheckpoint prepareScan(Scan scan) {
@@ -36,12 +32,13 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
       // State from before unreadable or compacted batches would refuse their producers' next ones.
       record.clearProducerState();
     }
-    if (scan.skippedOffsetCount() > 0) {
-      updateTransactions(record, SealedTransactions::applyGap);
-    }
     if (scan.brokerId().isEmpty()) {
       // It may hold the range's first transactional batch.
-      updateTransactions(record, transactions -> transactions.skipSegment(segment));
+      SealedTransactions skipped =
+          SealedTransactions.fromRecord(record.getTransactions()).skipSegment(segment);
+      if (skipped.isPresent()) {
+        record.setTransactions(skipped.toRecord());
+      }
       return null;
     }
     var start =
@@ -65,15 +62,6 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
                   AbortedIntervals.summarizeAborts(
                       end.getTransactions(), scan.segment().getBaseOffset()))
               .toRecord());
-    }
-  }
-
-  static void updateTransactions(
-      RangeRecord.Builder record, UnaryOperator<SealedTransactions> change) {
-    SealedTransactions changed =
-        change.apply(SealedTransactions.fromRecord(record.getTransactions()));
-    if (changed.isPresent()) {
-      record.setTransactions(changed.toRecord());
     }
   }
 }

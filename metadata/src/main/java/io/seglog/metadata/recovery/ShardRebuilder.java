@@ -6,7 +6,6 @@ import io.seglog.metadata.recovery.ShardInventory.Copy;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
 import io.seglog.metadata.state.RecoveredState.Chain;
-import io.seglog.metadata.state.SealedTransactions;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
@@ -25,7 +24,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -63,7 +61,6 @@ public final class ShardRebuilder {
   private final Map<TopicId, Integer> foundRangeCounts = new TreeMap<>();
   private final Map<Topic, List<RangeRecord.Builder>> rangesByTopic = new LinkedHashMap<>();
   private final List<ProducerReplay> replays = new ArrayList<>();
-  private final List<RangeRecord.Builder> recordsEndingInGap = new ArrayList<>();
 
   public ShardRebuilder(RecoverySource source, ShardInventory inventory, Inputs inputs) {
     this.inventory = inventory;
@@ -121,15 +118,7 @@ public final class ShardRebuilder {
   }
 
   public List<ByteString> encodeSnapshot() {
-    recordsEndingInGap.forEach(
-        record -> ProducerReplay.updateTransactions(record, SealedTransactions::applyGap));
     rangesByTopic.forEach(recovered::replaceRanges);
-    report.setUncertainTransactionCount(
-        rangesByTopic.values().stream()
-            .flatMap(List::stream)
-            .flatMap(record -> record.getTransactions().getOpenEntriesList().stream())
-            .filter(entry -> entry.getNumberIsMinimum() || entry.getPrecedesGap())
-            .count());
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
   }
 
@@ -220,29 +209,19 @@ public final class ShardRebuilder {
       RangeId rangeId, RangeRecord.Builder record, RangeEvidence evidence, Chain chain) {
     long nextOffset = evidence.getSource().endOffset();
     var segments = new ArrayList<ProducerReplay.Scan>();
-    OptionalLong gapOffset = OptionalLong.empty();
     for (SegmentInfo segment : chain.sealed()) {
       if (segment.getEndOffset() > Math.max(nextOffset, segment.getBaseOffset())) {
         OptionalInt brokerId =
             segment.getEpoch() >= 0 && lists.isReadable(segment)
                 ? OptionalInt.of(lists.findHolder(segment).orElseThrow().getBrokerId())
                 : OptionalInt.empty();
-        // A transaction with its BEGIN in a compacted segment has a marker, which names its number.
-        if (segment.getBaseOffset() > nextOffset
-            || (brokerId.isEmpty() && segment.getEpoch() >= 0)) {
-          gapOffset = OptionalLong.of(nextOffset);
-        }
         segments.add(
-            new ProducerReplay.Scan(
-                segment, segment.getBaseOffset() - nextOffset, brokerId, gapOffset));
+            new ProducerReplay.Scan(segment, segment.getBaseOffset() - nextOffset, brokerId));
         nextOffset = segment.getEndOffset();
       }
     }
     if (!segments.isEmpty()) {
       replays.add(new ProducerReplay(rangeId, record, segments));
-    }
-    if (chain.endOffset() > nextOffset) {
-      recordsEndingInGap.add(record);
     }
   }
 

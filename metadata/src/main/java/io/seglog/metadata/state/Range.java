@@ -213,9 +213,6 @@ public final class Range {
     if (seal.hasTransactions()) {
       transactions = transactions.applySeal(seal.getTransactions());
     }
-    if (leavesGap || seal.getUnclean()) {
-      transactions = transactions.applyGap();
-    }
     producerStateExpiryMillis =
         Expiry.computeExpiryMillis(timeMillis, seal.getProducerStateLifetimeMillis());
   }

@@ -88,13 +88,6 @@ public final class SealedTransactions {
             .build());
   }
 
-  /** Returns the state after offsets whose batches may be lost. */
-  public SealedTransactions applyGap() {
-    RangeTransactions.Builder marked = record.toBuilder();
-    marked.getOpenEntriesBuilderList().forEach(entry -> entry.setPrecedesGap(true));
-    return fromRecord(marked.build());
-  }
-
   /** Returns the state after a compacted or unreadable segment whose seal is lost. */
   public SealedTransactions skipSegment(SegmentInfo segment) {
     RangeTransactions.Builder sealed = toState().toBuilder().setEndOffset(segment.getEndOffset());
@@ -108,7 +101,7 @@ public final class SealedTransactions {
             AbortedIntervals.UNLISTED_PRODUCER_ID,
             segment.getBaseOffset(),
             segment.getEndOffset()));
-    return applySeal(sealed.build()).applyGap();
+    return applySeal(sealed.build());
   }
 
   SealedTransactions removeClosedEntries() {

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The one record of a control batch, which begins or ends a transaction in a range.
+ * The one record of a control batch, which ends a transaction in a range.
  *
  * <pre>
  * key:   i16 version = 0 | i16 type
@@ -22,7 +22,8 @@ public record ControlRecord(Type type, long number) {
   public enum Type {
     ABORT(0),
     COMMIT(1),
-    BEGIN(0x5347);
+    /** Never stored. It replaces an aborted batch for a {@code read_committed} reader. */
+    PLACEHOLDER(0x5347);
 
     private final int code;
 

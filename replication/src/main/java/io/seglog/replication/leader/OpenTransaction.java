@@ -44,7 +44,7 @@ final class OpenTransaction {
                     .setNumber(transaction.getNumber()))
             .build();
     dueTick = context.getTick() + delayTicks;
-    requestNotice();
+    resolver.registerParticipant(participant);
   }
 
   Transaction getTransaction() {
@@ -79,7 +79,7 @@ final class OpenTransaction {
     if (context.getTick() >= dueTick && runningReadCount == 0 && !isDecided()) {
       delayTicks = Math.min(2 * delayTicks, MAX_DELAY_TICKS);
       dueTick = context.getTick() + delayTicks;
-      requestNotice();
+      resolver.registerParticipant(participant);
       readOutcome(() -> {});
     }
   }
@@ -105,9 +105,7 @@ final class OpenTransaction {
     }
     runningReadCount++;
     resolver.resolveOutcome(
-        participant.getTransaction().toBuilder()
-            .setNumberIsMinimum(transaction.isNumberMinimum())
-            .build(),
+        participant.getTransaction(),
         transaction.getAgeMillis(context.getSeconds()),
         result -> {
           runningReadCount--;
@@ -116,12 +114,5 @@ final class OpenTransaction {
           }
           callback.run();
         });
-  }
-
-  /** A notice has the outcome of exactly the registered number. */
-  private void requestNotice() {
-    if (!transaction.isNumberMinimum()) {
-      resolver.registerParticipant(participant);
-    }
   }
 }

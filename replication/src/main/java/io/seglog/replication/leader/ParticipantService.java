@@ -3,7 +3,6 @@ package io.seglog.replication.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.metadata.TransactionResolver;
-import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -11,19 +10,12 @@ import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.ParticipantOutcome;
 import io.seglog.protocol.message.RangeProducer;
-import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionParticipant;
-import io.seglog.protocol.record.ControlRecord;
-import io.seglog.replication.AppendListener;
-import io.seglog.replication.AppendOptions;
-import io.seglog.replication.LeaderRange;
-import io.seglog.replication.TransactionMode;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerListings;
 import io.seglog.replication.producer.ProducerSnapshots;
@@ -47,10 +39,6 @@ public final class ParticipantService {
 
   /** Keeps a listing far below the size limit of a frame. */
   private static final int MAX_LISTED_COUNT = 20_000;
-
-  private static final AppendOptions BEGIN_OPTIONS =
-      AppendOptions.ofWriter(/* writerKey= */ 0, /* isClientInLocalDatacenter= */ false)
-          .withTransactionMode(TransactionMode.VERSION_1);
 
   private final LeaderContext context;
   private final Set<RangeParticipant> activeParticipants = new LinkedHashSet<>();
@@ -126,30 +114,24 @@ public final class ParticipantService {
     }
   }
 
+  /** A leader that has been replaced must not answer, or its successor keeps an earlier number. */
   private void beginTransaction(RpcCall<BeginTransactionRequest, Empty> call) {
-    TransactionParticipant participant = call.getRequest().getParticipant();
-    TransactionKey key = participant.getTransaction();
-    BatchView batch =
-        new ControlRecord(ControlRecord.Type.BEGIN, key.getNumber())
-            .createBatch(
-                key.getProducerId(),
-                (short) call.getRequest().getProducerEpoch(),
-                context.getLoop().environment().clock().getEpochMillis());
-    var listener =
-        new AppendListener() {
-          @Override
-          public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-            call.sendResult(Result.DONE);
-          }
-
-          @Override
-          public void onAppendFailed(int tag, Failure failure) {
-            call.sendFailure(failure);
-          }
-        };
+    TransactionParticipant request = call.getRequest().getParticipant();
     context
         .table()
-        .appendBatch(RangeId.fromKey(participant.getRange()), batch, BEGIN_OPTIONS, listener, 0);
+        .loadRange(
+            RangeId.fromKey(request.getRange()),
+            Result.forwardFailure(
+                call::sendResult,
+                range -> {
+                  RangeParticipant participant = ((RangeLeaderStateMachine) range).getParticipant();
+                  if (participant != null) {
+                    participant.raiseBegunNumber(
+                        request.getTransaction(), (short) call.getRequest().getProducerEpoch());
+                  }
+                  range.confirmCommitOffset(
+                      result -> call.sendResult(result.flatMap(_ -> Result.DONE)));
+                }));
   }
 
   private void listProducers(RpcCall<ListProducersRequest, ListProducersResponse> call) {

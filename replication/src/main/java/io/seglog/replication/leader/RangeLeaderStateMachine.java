@@ -280,10 +280,7 @@ final class RangeLeaderStateMachine extends RangeView {
   }
 
   void appendBatch(BatchView batch, AppendOptions options, AppendListener listener, int tag) {
-    // A BEGIN has no writer that placement could gather.
-    if (!batch.isControl()) {
-      activity.recordWriter(options);
-    }
+    activity.recordWriter(options);
     if (writableSegment != null && writableSegment.tryAppend(batch, options, listener, tag)) {
       return;
     }

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeTransactions;
@@ -14,6 +16,7 @@ import io.seglog.protocol.record.ControlRecord;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
+import io.seglog.replication.TransactionMode;
 import io.seglog.replication.producer.Transaction;
 import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.loop.FanOut;
@@ -21,11 +24,13 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The transactions of one led range. It admits their batches, and ends each with a marker. A batch
- * of a producer's next transaction waits for that marker.
+ * of a producer's next transaction waits for that marker, and a version 1 batch for its number.
  */
 final class RangeParticipant {
   private static final int FULL_TABLE_RETRY_DELAY_MILLIS = 1000;
@@ -54,7 +59,10 @@ final class RangeParticipant {
   /** Has the open transactions of {@code table}, ordered by first offset. */
   private Map<Long, OpenTransaction> openByProducer = new LinkedHashMap<>();
 
-  private final Map<Long, WaitQueue> waitingByProducer = new LinkedHashMap<>();
+  /** By the producer id that the client sends, which in version 1 may be below the stored one. */
+  private final NavigableMap<Long, WaitQueue> waitingByProducer = new TreeMap<>();
+
+  private final BegunNumbers begunNumbers;
   private TransactionTable table = new TransactionTable();
   private int expiryCheckSeconds = -1;
   private boolean hasExpiredEntry;
@@ -62,6 +70,7 @@ final class RangeParticipant {
   RangeParticipant(LeaderContext context, RangeLeaderStateMachine range) {
     this.context = context;
     this.range = range;
+    begunNumbers = new BegunNumbers(context, range);
   }
 
   RangeLeaderStateMachine getRange() {
@@ -86,6 +95,8 @@ final class RangeParticipant {
   void restoreTable(RangeTransactions snapshot) {
     table = new TransactionTable(snapshot, context.getSeconds());
     expiryCheckSeconds = -1;
+    // Another broker may have led the range, and answered an AddPartitionsToTxn.
+    begunNumbers.removeAllEntries();
     Map<Long, OpenTransaction> previous = openByProducer;
     openByProducer = new LinkedHashMap<>();
     for (Transaction transaction : table.listOpenTransactions()) {
@@ -107,33 +118,25 @@ final class RangeParticipant {
       AppendListener listener,
       int tag) {
     long producerId = batch.getProducerId();
-    Transaction latest = table.findTransaction(producerId);
-    long number = TransactionValidator.findNumber(batch, options.transactionMode());
-    boolean followsWaitingBatch =
-        waitingByProducer.containsKey(producerId)
-            && number >= 0
-            && (latest == null || number >= latest.getNumber());
-    if (!followsWaitingBatch && !awaitsMarker(batch, options)) {
+    if (options.transactionMode() == TransactionMode.NONE
+        || !(waitingByProducer.containsKey(producerId) || deferBatch(batch, options))) {
       return tryAppendInOrder(segment, batch, options, listener, tag);
     }
     waitingByProducer
         .computeIfAbsent(producerId, _ -> new WaitQueue(context))
         .addAppend(batch, options, listener, tag);
     context.table().getParticipants().addParticipant(this);
-    OpenTransaction open = openByProducer.get(producerId);
-    if (open != null) {
-      open.scheduleRead();
-    }
     return true;
   }
 
-  /** Ignores a transaction that is not open in the range, and the commit of an uncertain number. */
+  void raiseBegunNumber(TransactionKey key, short producerEpoch) {
+    begunNumbers.raiseNumber(key, producerEpoch);
+  }
+
+  /** Ignores a transaction that is not open in the range. */
   void applyOutcome(TransactionKey key, TransactionOutcome outcome) {
     OpenTransaction open = openByProducer.get(key.getProducerId());
-    if (open != null
-        && open.getTransaction().getNumber() == key.getNumber()
-        && !(open.getTransaction().isNumberMinimum()
-            && outcome == TransactionOutcome.TRANSACTION_COMMITTED)) {
+    if (open != null && open.getTransaction().getNumber() == key.getNumber()) {
       open.applyOutcome(outcome);
     }
   }
@@ -146,15 +149,17 @@ final class RangeParticipant {
 
   void runPeriodicWork() {
     List.copyOf(openByProducer.values()).forEach(OpenTransaction::readOutcomeIfDue);
-    for (WaitQueue queue : List.copyOf(waitingByProducer.values())) {
-      if (queue.isExpired(/* awaitsShard= */ false)) {
-        queue.failAll(
-            Failures.create(
-                ErrorCode.RANGE_UNAVAILABLE,
-                "the producer's previous transaction has no marker yet in rangeId="
-                    + range.getRangeId()));
-      }
-    }
+    new TreeMap<>(waitingByProducer)
+        .forEach((producerId, queue) -> {
+          if (queue.isExpired(/* awaitsShard= */ false)) {
+            begunNumbers.removeEntry(producerId);
+            queue.failAll(
+                Failures.create(
+                    ErrorCode.RANGE_UNAVAILABLE,
+                    "rangeId=%s still awaits the register of the transactional id"
+                        .formatted(range.getRangeId())));
+          }
+        });
     waitingByProducer.values().removeIf(WaitQueue::isEmpty);
     continueAll();
   }
@@ -162,6 +167,7 @@ final class RangeParticipant {
   void failWaitingAppends(Failure failure) {
     List<WaitQueue> queues = List.copyOf(waitingByProducer.values());
     waitingByProducer.clear();
+    begunNumbers.removeAllEntries();
     queues.forEach(queue -> queue.failAll(failure));
   }
 
@@ -186,17 +192,64 @@ final class RangeParticipant {
                     .reduce(endOffset, Math::min)));
   }
 
-  private boolean awaitsMarker(BatchView batch, AppendOptions options) {
-    Transaction latest = table.findTransaction(batch.getProducerId());
-    return latest != null
-        && latest.isOpen()
-        && TransactionValidator.findNumber(batch, options.transactionMode()) > latest.getNumber();
+  /** Returns whether {@code batch} must wait for its number or a marker, and then requests that. */
+  private boolean deferBatch(BatchView batch, AppendOptions options) {
+    long producerId = batch.getProducerId();
+    Result<Long> number =
+        options.transactionMode() == TransactionMode.VERSION_1
+            ? begunNumbers.findNumber(batch)
+            : Result.ofValue(
+                TransactionNumbers.computeNumber(producerId, batch.getProducerEpoch()));
+    if (number == null) {
+      begunNumbers.readNumber(batch, () -> continueProducer(producerId));
+      return true;
+    }
+    if (number.isFailure()) {
+      return false;
+    }
+    OpenTransaction open =
+        openByProducer.get(
+            TransactionNumbers.computeProducerId(
+                TransactionNumbers.getHash(producerId), number.getValue()));
+    if (open == null || open.getTransaction().getNumber() >= number.getValue()) {
+      return false;
+    }
+    open.scheduleRead();
+    return true;
   }
 
-  /** Takes a batch that awaits no marker and no other batch. */
+  /** Takes a batch that awaits no number, no marker and no other batch. */
   private boolean tryAppendInOrder(
       ActiveSegment segment,
       BatchView batch,
+      AppendOptions options,
+      AppendListener listener,
+      int tag) {
+    if (options.transactionMode() != TransactionMode.VERSION_1) {
+      return tryAppendNumbered(segment, batch, batch, options, listener, tag);
+    }
+    Result<Long> number = requireNonNull(begunNumbers.findNumber(batch));
+    if (number.isFailure()) {
+      begunNumbers.removeEntry(batch.getProducerId());
+      listener.onAppendFailed(tag, number.getFailure());
+      return true;
+    }
+    try (var numbered =
+        NumberedBatch.copyBatch(
+            batch,
+            number.getValue(),
+            segment.getProducers(),
+            context.getLoop().environment().allocator())) {
+      return tryAppendNumbered(
+          segment, numbered.stored(), numbered.sequenceHeader(), options, listener, tag);
+    }
+  }
+
+  /** See {@link NumberedBatch} for {@code sequenceHeader}. */
+  private boolean tryAppendNumbered(
+      ActiveSegment segment,
+      BatchView batch,
+      BatchView sequenceHeader,
       AppendOptions options,
       AppendListener listener,
       int tag) {
@@ -205,12 +258,12 @@ final class RangeParticipant {
     Transaction open = latest != null && latest.isOpen() ? latest : null;
     Failure refusal = TransactionValidator.validateBatch(batch, options.transactionMode(), latest);
     if (refusal == null && !batch.isTransactional()) {
-      return segment.tryAppendRecords(batch, options, listener, tag);
+      return segment.tryAppendRecords(batch, sequenceHeader, options, listener, tag);
     }
-    if (refusal == null && !batch.isControl()) {
+    if (refusal == null) {
       refusal =
           TransactionValidator.validateSequence(
-              batch, options.transactionMode(), open, segment.getProducers());
+              sequenceHeader, options.transactionMode(), open, segment.getProducers());
     }
     if (refusal == null && latest == null && table.isFull()) {
       if (checkExpiredEntries()) {
@@ -227,23 +280,18 @@ final class RangeParticipant {
       listener.onAppendFailed(tag, refusal);
       return true;
     }
-    if (open != null && batch.isControl()) {
-      segment.answerRetry(batch, open.getFirstOffset(), listener, tag);
-      return true;
-    }
     if (open == null && table.getAborts().size() >= TransactionTable.MAX_SEGMENT_ABORT_COUNT) {
       return false;
     }
     segment.getProducers().setTransactions(table);
     // A batch after a gap would let a transaction commit without the missing records.
     boolean isTaken =
-        batch.isControl()
-            ? segment.tryAppendControl(batch, listener, tag)
-            : segment.tryAppendRecords(
-                batch,
-                options.withOrder(options.order(), AppendOptions.GapPolicy.REFUSE),
-                listener,
-                tag);
+        segment.tryAppendRecords(
+            batch,
+            sequenceHeader,
+            options.withOrder(options.order(), AppendOptions.GapPolicy.REFUSE),
+            listener,
+            tag);
     Transaction opened = table.findTransaction(producerId);
     if (opened != null && opened.isOpen() && !openByProducer.containsKey(producerId)) {
       var _ = trackTransaction(opened);
@@ -264,10 +312,20 @@ final class RangeParticipant {
     long producerId = transaction.getProducerId();
     var open =
         new OpenTransaction(
-            context, range.getRangeId(), transaction, () -> continueProducer(producerId));
+            context, range.getRangeId(), transaction, () -> handleDecision(producerId));
     openByProducer.put(producerId, open);
     context.table().getParticipants().addParticipant(this);
     return open;
+  }
+
+  private void handleDecision(long producerId) {
+    continueProducer(producerId);
+    // A version 1 producer keeps its producer id after its numbers have passed to the next one.
+    Long sentId = waitingByProducer.lowerKey(producerId);
+    if (sentId != null
+        && TransactionNumbers.getHash(sentId) == TransactionNumbers.getHash(producerId)) {
+      continueProducer(sentId);
+    }
   }
 
   /** Appends the producer's marker if its outcome is known, and then its waiting batches. */
@@ -302,7 +360,7 @@ final class RangeParticipant {
   private void transferAppends(ActiveSegment segment, WaitQueue queue) {
     WaitQueue.Target target =
         (batch, options, listener, tag) -> {
-          if (awaitsMarker(batch, options)) {
+          if (deferBatch(batch, options)) {
             return false;
           }
           boolean isTaken = tryAppendInOrder(segment, batch, options, listener, tag);

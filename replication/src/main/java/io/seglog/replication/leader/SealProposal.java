@@ -9,6 +9,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
@@ -195,13 +196,13 @@ final class SealProposal {
     if (table == null) {
       return end.seal();
     }
-    long endOffset = end.seal().getEndOffset();
+    RangeTransactions snapshot =
+        table.createSnapshot(end.seal().getEndOffset(), context.getSeconds());
     return end.seal().toBuilder()
         .setTransactions(
             end.seal().getUnclean()
-                ? table.createUncleanSnapshot(endOffset, context.getSeconds())
-                : AbortedIntervals.summarizeAborts(
-                    table.createSnapshot(endOffset, context.getSeconds()), baseOffset))
+                ? snapshot
+                : AbortedIntervals.summarizeAborts(snapshot, baseOffset))
         .build();
   }
 

@@ -5,7 +5,6 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.record.ControlRecord;
 import io.seglog.replication.TransactionMode;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.SequenceStatus;
@@ -14,24 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which transaction of a range a batch joins or opens. Changes no state. */
 final class TransactionValidator {
-  private static final long NO_NUMBER = -1;
-
   private TransactionValidator() {}
-
-  /** Returns the transaction that {@code batch} names. The records of version 1 name none. */
-  static long findNumber(BatchView batch, TransactionMode mode) {
-    if (batch.isControl()) {
-      return ControlRecord.parseBatch(batch).number();
-    }
-    return batch.isTransactional() && mode == TransactionMode.VERSION_2
-        ? TransactionNumbers.computeNumber(batch.getProducerId(), batch.getProducerEpoch())
-        : NO_NUMBER;
-  }
 
   /**
    * Returns why {@code batch} must be refused, or null. It then belongs to {@code latest} or, if it
    * names a higher number, opens a transaction after the marker of {@code latest}.
    *
+   * @param batch as it would be stored, so with the identity that encodes its number
    * @param latest the last transaction of the batch's producer id in the range
    */
   static @Nullable Failure validateBatch(
@@ -50,26 +38,18 @@ final class TransactionValidator {
           batch,
           "a transactional batch needs a Kafka request with a transactional id");
     }
-    long number = findNumber(batch, mode);
-    boolean isOpenInEpoch =
-        latest != null && latest.isOpen() && latest.getProducerEpoch() == batch.getProducerEpoch();
-    if (number == NO_NUMBER) {
-      if (latest != null && batch.getProducerEpoch() < latest.getProducerEpoch()) {
-        return createFailure(ErrorCode.STALE_EPOCH, batch, "the producer has a newer epoch");
-      }
-      return latest != null && isOpenInEpoch && !latest.precedesGap()
-          ? null
-          : createFailure(
-              ErrorCode.INVALID_TRANSACTION_STATE,
-              batch,
-              "the range is not in an open transaction of the epoch");
-    }
+    long number = TransactionNumbers.computeNumber(batch.getProducerId(), batch.getProducerEpoch());
+    // A version 1 producer keeps its epoch, so an ended transaction does not show a fence.
     return latest == null
             || number > latest.getNumber()
-            || (number == latest.getNumber() && isOpenInEpoch)
+            || (number == latest.getNumber() && latest.isOpen())
         ? null
         : createFailure(
-            ErrorCode.STALE_EPOCH, batch, "transaction number=" + number + " has ended");
+            mode == TransactionMode.VERSION_1
+                ? ErrorCode.INVALID_TRANSACTION_STATE
+                : ErrorCode.STALE_EPOCH,
+            batch,
+            "transaction number=" + number + " has ended");
   }
 
   /**

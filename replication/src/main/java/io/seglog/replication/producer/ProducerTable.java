@@ -61,9 +61,6 @@ public final class ProducerTable {
   /** Null until the range has a transactional batch. */
   private @Nullable TransactionTable transactions;
 
-  /** The base offset of the last empty batch, which stands for lost ones, or -1. */
-  private long gapOffset = -1;
-
   /** Counts this table, with all its later changes, in {@code newUsage} only. */
   public void attachUsage(ProducerUsage newUsage) {
     detachUsage();
@@ -121,6 +118,12 @@ public final class ProducerTable {
 
   public boolean hasProducer(long producerId) {
     return findEntry(producerId) != NO_ENTRY;
+  }
+
+  /** Returns the epoch of the producer's last batch, or -1. */
+  public int findEpoch(long producerId) {
+    int entry = findEntry(producerId);
+    return entry == NO_ENTRY ? -1 : getEpoch(entry);
   }
 
   /** Classifies a batch without changing the table. */
@@ -224,11 +227,6 @@ public final class ProducerTable {
       if (batch.isControl()) {
         // It has no sequence, and would reset those of a version 1 producer.
         return;
-      }
-    } else if (batch.getRecordCount() == 0) {
-      gapOffset = batch.getBaseOffset();
-      if (transactions != null) {
-        transactions.recordGap(gapOffset);
       }
     }
     long producerId = batch.getProducerId();
@@ -432,9 +430,6 @@ public final class ProducerTable {
     long oldHeapBytes = getHeapBytes();
     if (transactions == null) {
       transactions = new TransactionTable();
-      if (gapOffset >= 0) {
-        transactions.recordGap(gapOffset);
-      }
     }
     transactions.recordBatch(batch, nowSeconds);
     addUsage(0, getHeapBytes() - oldHeapBytes);

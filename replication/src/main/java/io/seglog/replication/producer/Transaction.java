@@ -10,18 +10,13 @@ public final class Transaction {
   final long producerId;
   final short producerEpoch;
   final long firstOffset;
-  long number;
+  final long number;
   long markerOffset = NO_MARKER;
   int openSeconds;
   int endSeconds;
-  boolean precedesGap;
-  boolean numberIsMinimum;
 
   /** The first offset of the last lost batches that a scan has passed since it opened, or -1. */
   long gapOffset = -1;
-
-  /** From this offset on, its batches may be those of a later one whose {@code BEGIN} is lost. */
-  long ambiguousOffset = Long.MAX_VALUE;
 
   /** The producer's preceding transaction, for as long as a seal may end below this one. */
   @Nullable Transaction previous;
@@ -54,16 +49,6 @@ public final class Transaction {
   /** Returns whether the range has no marker of the transaction, committed or not. */
   public boolean isOpen() {
     return markerOffset == NO_MARKER;
-  }
-
-  /** Returns whether the range may have lost batches, and with them a marker, since it opened. */
-  public boolean precedesGap() {
-    return precedesGap;
-  }
-
-  /** Returns whether a shard recovery has scanned its batches, and may have missed its BEGIN. */
-  public boolean isNumberMinimum() {
-    return numberIsMinimum;
   }
 
   /** Takes the age of an earlier copy, because the age in a seal does not advance. */

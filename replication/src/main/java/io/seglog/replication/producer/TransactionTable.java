@@ -53,8 +53,6 @@ public final class TransactionTable {
   private final List<AbortedInterval> aborts;
   private final long sealedAbortEndOffset;
   private long endOffset;
-  private boolean hasGap;
-  private boolean followsUnscannedBatches;
 
   // These summarize what discardEndedTransactions has removed.
   private long discardedFirstOffset = Long.MAX_VALUE;
@@ -125,32 +123,20 @@ public final class TransactionTable {
 
   /** Records a transactional batch that has its offset. */
   public void recordBatch(BatchView batch, int nowSeconds) {
-    ControlRecord control = batch.isControl() ? ControlRecord.parseBatch(batch) : null;
-    boolean isBegin = control != null && control.type() == ControlRecord.Type.BEGIN;
     Transaction transaction = latestByProducer.get(batch.getProducerId());
     if (transaction != null
         && transaction.isOpen()
-        && (isBegin || transaction.producerEpoch != batch.getProducerEpoch())) {
+        && transaction.producerEpoch != batch.getProducerEpoch()) {
       // Its marker was lost with a damaged part of a segment. Hiding its records is the safe guess.
       endTransaction(transaction, /* isAborted= */ true, batch.getBaseOffset(), nowSeconds);
     }
     if (transaction == null || !transaction.isOpen()) {
       transaction = openTransaction(batch, nowSeconds);
-      transaction.numberIsMinimum = followsUnscannedBatches && !isBegin;
-      if (hasGap && !isBegin) {
-        transaction.ambiguousOffset = batch.getBaseOffset();
-      }
     }
-    transaction.numberIsMinimum |= followsUnscannedBatches && transaction.precedesGap;
-    if (control != null && control.number() != transaction.number) {
-      // A version 1 transaction has lost its marker together with the next BEGIN.
-      abortBatchesBeforeGap(transaction);
-      transaction.number = control.number();
-    }
-    if (control != null && !isBegin) {
+    if (batch.isControl()) {
       endTransaction(
           transaction,
-          control.type() == ControlRecord.Type.ABORT,
+          ControlRecord.parseBatch(batch).type() == ControlRecord.Type.ABORT,
           batch.getBaseOffset(),
           nowSeconds);
     }
@@ -159,24 +145,7 @@ public final class TransactionTable {
 
   /** Records that the batches at {@code offset} are lost, which may include any marker. */
   public void recordGap(long offset) {
-    hasGap = true;
-    for (Transaction open : listOpenTransactions()) {
-      open.gapOffset = offset;
-      open.ambiguousOffset = Math.min(open.ambiguousOffset, offset);
-    }
-  }
-
-  /**
-   * Records that a shard recovery has skipped batches from {@code gapOffset} on, before this
-   * table's start. They may include any marker or {@code BEGIN}.
-   */
-  public void recordUnscannedBatches(long gapOffset) {
-    followsUnscannedBatches = true;
-    for (Transaction open : listOpenTransactions()) {
-      if (open.firstOffset < gapOffset) {
-        open.gapOffset = gapOffset;
-      }
-    }
+    listOpenTransactions().forEach(open -> open.gapOffset = offset);
   }
 
   /** Returns whether an open transaction may have lost its marker in a recorded gap. */
@@ -238,8 +207,6 @@ public final class TransactionTable {
                 .setAgeSeconds(nowSeconds - transaction.openSeconds)
                 .setProducerEpoch(transaction.producerEpoch)
                 .setFirstOffset(transaction.firstOffset)
-                .setPrecedesGap(transaction.precedesGap)
-                .setNumberIsMinimum(transaction.numberIsMinimum)
                 .build());
       } else if (!isExpired(transaction, nowSeconds)) {
         closedEntries.addEntries(entry.setAgeSeconds(nowSeconds - transaction.endSeconds));
@@ -254,22 +221,6 @@ public final class TransactionTable {
         .addAllAborts(
             aborts.stream().filter(abort -> abort.getMarkerOffset() < limitOffset).toList())
         .build();
-  }
-
-  /**
-   * As {@link #createSnapshot}, for an unclean seal. A version 1 batch does not name its
-   * transaction, so one that follows a gap and has no marker would get the outcome of an earlier
-   * transaction. The result lists such batches as aborted.
-   */
-  public RangeTransactions createUncleanSnapshot(long limitOffset, int nowSeconds) {
-    RangeTransactions.Builder snapshot = createSnapshot(limitOffset, nowSeconds).toBuilder();
-    for (Transaction open : listOpenTransactions()) {
-      if (open.ambiguousOffset < limitOffset) {
-        snapshot.addAborts(
-            AbortedIntervals.createInterval(open.producerId, open.ambiguousOffset, limitOffset));
-      }
-    }
-    return snapshot.build();
   }
 
   private boolean isExpired(Transaction closed, int nowSeconds) {
@@ -287,8 +238,6 @@ public final class TransactionTable {
             entry.getNumber(),
             firstOffset,
             nowSeconds - entry.getAgeSeconds());
-    transaction.precedesGap = entry.getPrecedesGap();
-    transaction.numberIsMinimum = entry.getNumberIsMinimum();
     latestByProducer.put(transaction.producerId, transaction);
     return transaction;
   }

@@ -17,7 +17,8 @@ public final class AbortFilter {
   static final AbortFilter NONE = new AbortFilter(Stream.empty());
 
   /** Replaces an aborted batch. Every Kafka client skips it, and advances beyond its offset. */
-  private static final ControlRecord PLACEHOLDER = new ControlRecord(ControlRecord.Type.BEGIN, -1);
+  private static final ControlRecord PLACEHOLDER =
+      new ControlRecord(ControlRecord.Type.PLACEHOLDER, -1);
 
   /** Per producer id, the marker offset of each abort by its first offset. */
   private final Map<Long, NavigableMap<Long, Long>> abortsByProducer = new HashMap<>();

@@ -218,11 +218,7 @@ public final class ShardInventoryService {
                 .setSealedEndOffset(start.getEndOffset())
                 .build(),
             ticker.getSeconds());
-    var transactions = new TransactionTable(start.getTransactions(), ticker.getSeconds());
-    if (call.getRequest().hasGapOffset()) {
-      transactions.recordUnscannedBatches(call.getRequest().getGapOffset());
-    }
-    table.setTransactions(transactions);
+    table.setTransactions(new TransactionTable(start.getTransactions(), ticker.getSeconds()));
     recoveries.scans.submitScan(
         new ProducerScans.Scan(
             replica,

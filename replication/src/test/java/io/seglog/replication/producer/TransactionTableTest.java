@@ -49,21 +49,6 @@ final class TransactionTableTest {
   }
 
   @Test
-  void hidesBatchesBeforeUnscannedOnesIfNextMarkerHasAnotherNumber() {
-    appendRecords(0, 0);
-    appendControl(0, 0, ControlRecord.Type.ABORT);
-    appendBatch(new ControlRecord(ControlRecord.Type.BEGIN, 1).createBatch(0, (short) 0, 0));
-    appendRecords(0, 0);
-    appendBatch(new ControlRecord(ControlRecord.Type.COMMIT, 1).createBatch(0, (short) 0, 0));
-    TransactionTable table = replayLog(new TransactionTable(), 0, 1);
-
-    table.recordUnscannedBatches(1);
-
-    assertThat(replayLog(table, 3, 5).getAborts())
-        .containsExactly(AbortedIntervals.createInterval(0, 0, 1));
-  }
-
-  @Test
   void lastStableOffsetCountsOnlyCommittedMarkers() {
     generateLog();
     TransactionTable exact = replayLog(new TransactionTable(), 0, log.size());
@@ -106,17 +91,13 @@ final class TransactionTableTest {
     assertThat(restored.listOpenTransactions()).hasSize(TransactionTable.MAX_ENTRY_COUNT - 1);
   }
 
-  /** Even producer ids use version 1, and odd ones version 2. */
   private void generateLog() {
     var random = new SplittableRandom(1);
     var epochs = new int[PRODUCER_COUNT];
     var isOpen = new boolean[PRODUCER_COUNT];
     while (log.size() < 300) {
       int producerId = random.nextInt(PRODUCER_COUNT);
-      if (!isOpen[producerId] && producerId % 2 == 0) {
-        appendControl(producerId, epochs[producerId], ControlRecord.Type.BEGIN);
-        isOpen[producerId] = true;
-      } else if (!isOpen[producerId] || random.nextBoolean()) {
+      if (!isOpen[producerId] || random.nextBoolean()) {
         appendRecords(producerId, epochs[producerId]);
         isOpen[producerId] = true;
       } else {
@@ -125,7 +106,7 @@ final class TransactionTableTest {
             epochs[producerId],
             random.nextBoolean() ? ControlRecord.Type.COMMIT : ControlRecord.Type.ABORT);
         isOpen[producerId] = false;
-        epochs[producerId] += producerId % 2;
+        epochs[producerId]++;
       }
     }
   }
@@ -133,7 +114,7 @@ final class TransactionTableTest {
   private long computeLastStableOffset(int commitOffset) {
     var firstOffsetsByProducer = new HashMap<Long, Long>();
     for (BatchView batch : log.subList(0, commitOffset)) {
-      if (batch.isControl() && ControlRecord.parseBatch(batch).type() != ControlRecord.Type.BEGIN) {
+      if (batch.isControl()) {
         firstOffsetsByProducer.remove(batch.getProducerId());
       } else {
         firstOffsetsByProducer.putIfAbsent(batch.getProducerId(), batch.getBaseOffset());

@@ -148,7 +148,6 @@ final class ReplicaReader {
         ScanProducersRequest.newBuilder()
             .setStart(start)
             .setEndOffset(scan.segment().getEndOffset());
-    scan.gapOffset().ifPresent(request::setGapOffset);
     rpc.call(
         Endpoint.ofRange(holder.info(), replay.rangeId()),
         ShardInventoryService.SCAN_PRODUCERS,

@@ -40,7 +40,9 @@ final class LateVersion1RequestTest {
 
     deliverDelayedRequest();
 
-    assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(3);
+    assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(2);
+    assertThat(cluster.readRecord(producer.id).orElseThrow().getBegunNumber())
+        .isEqualTo(producer.getFirstTransaction().getNumber());
   }
 
   @Test

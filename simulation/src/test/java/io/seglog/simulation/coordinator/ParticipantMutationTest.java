@@ -22,6 +22,7 @@ final class ParticipantMutationTest {
   private static final Path REPOSITORY_ROOT = Path.of(System.getProperty("seglog.home"));
   private static final String RULES = RangeTransactionTest.class.getName() + "#";
   private static final String VERSION_1 = LateVersion1RequestTest.class.getName() + "#";
+  private static final String NUMBERS = Version1NumberTest.class.getName() + "#";
   private static final String HISTORY =
       RandomTransactionTest.class.getName() + "#findsNoWrongAnswer";
 
@@ -30,8 +31,8 @@ final class ParticipantMutationTest {
         createMutation(
             RULES + "nextTransactionWaitsForMarkerWhoseNoticeIsLost",
             "leader/RangeParticipant",
-            "if (!followsWaitingBatch && !awaitsMarker(batch, options))",
-            "if (true)"),
+            "open == null || open.getTransaction().getNumber() >= number.getValue()",
+            "open == null || open.getTransaction().getNumber() >= 0"),
         createMutation(
             RULES + "nextTransactionWaitsForMarkerWhoseNoticeIsLost",
             "leader/RangeParticipant",
@@ -43,9 +44,9 @@ final class ParticipantMutationTest {
             "number > latest.getNumber()",
             "number >= latest.getNumber()"),
         createMutation(
-            RULES + "refusesLateBeginDuringNextTransaction",
+            RULES + "refusesLateBatchDuringNextTransaction",
             "leader/TransactionValidator",
-            "(number == latest.getNumber() && isOpenInEpoch)",
+            "(number == latest.getNumber() && latest.isOpen())",
             "latest.isOpen()"),
         createMutation(
             RULES + "ignoresLateOutcomeOfEarlierTransaction",
@@ -68,20 +69,50 @@ final class ParticipantMutationTest {
             "transaction.markerOffset >= limitOffset",
             "transaction.isOpen()"),
         createMutation(
-            RULES + "answersBeginAfterItsCommitAndStoresItOnce",
-            "leader/ParticipantService",
-            "var listener =",
-            "call.sendResult(Result.DONE); var listener ="),
+            NUMBERS + "batchWaitsForMarkerWhoseNoticeIsLost",
+            "leader/RangeParticipant",
+            "begunNumbers.raiseNumber(key, producerEpoch);",
+            ""),
         createMutation(
-            RULES + "refusesLateBeginAndBatchOfEndedTransactionAfterSeal",
+            NUMBERS + "batchWaitsForMarkerOfLaterProducerId",
+            "leader/RangeParticipant",
+            "continueProducer(sentId);",
+            ""),
+        createMutation(
+            NUMBERS + "lateAdditionLowersNoNumber",
+            "leader/BegunNumbers",
+            "Math.max(entry.number, transaction.getNumber())",
+            "transaction.getNumber()"),
+        createMutation(
+            NUMBERS + "newLeaderIgnoresLateAdditionOfEarlierTransaction",
+            "leader/BegunNumbers",
+            "findEntry(transaction.getProducerId(), epoch);",
+            "entriesByProducer.computeIfAbsent(transaction.getProducerId(), _ -> new Entry(epoch));"
+                + " entry.isRead = true;"),
+        createMutation(
+            NUMBERS + "isolatedLeaderAnswersNoAddition",
+            "leader/ParticipantService",
+            "result.flatMap(_ -> Result.DONE)",
+            "Result.DONE"),
+        createMutation(
+            NUMBERS + "continuesSequenceAcrossTransactionsAndProducerIds",
+            "leader/NumberedBatch",
+            "&& !producers.hasProducer(producerId)",
+            "&& false"),
+        createCoordinatorMutation(
+            NUMBERS + "refusesBatchOfRangeThatOnlyAnEarlierTransactionAdded",
+            "record.getRangeHashesList().contains(rangeHash)",
+            "true"),
+        createMutation(
+            RULES + "refusesLateBatchOfEndedTransactionAfterSeal",
             "producer/TransactionTable",
             "else if (!isExpired(transaction, nowSeconds))",
             "else if (false)"),
         createMutation(
             RULES + "refusesSequenceOfEarlierTransaction",
             "leader/TransactionValidator",
-            "< open.getFirstOffset()",
-            "< 0"),
+            "status == SequenceStatus.RETRY",
+            "false"),
         createMutation(
             RULES + "findsUnlistedAbortsForReadersAndCompaction",
             "compaction/SegmentScan",

@@ -25,7 +25,6 @@ import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.RollTarget;
-import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
@@ -122,25 +121,21 @@ final class RangeProbe {
   /** Calls the range's leader as a coordinator does. */
   <Q extends MessageLite, R extends MessageLite> Result<R> callLeader(
       RpcMethod<Q, R> method, Q request) {
-    return callLeader(method, List.of(request)).getFirst();
+    return callBroker(getLeader(), method, request);
   }
 
-  <Q extends MessageLite, R extends MessageLite> List<Result<R>> callLeader(
-      RpcMethod<Q, R> method, List<Q> requests) {
-    Broker leader = RegisterCluster.getInstance(getLeader());
-    Endpoint endpoint = Endpoint.ofRange(leader.context().info(), rangeId);
+  <Q extends MessageLite, R extends MessageLite> Result<R> callBroker(
+      SimulatedBroker broker, RpcMethod<Q, R> method, Q request) {
+    Broker instance = RegisterCluster.getInstance(broker);
+    Endpoint endpoint = Endpoint.ofRange(instance.context().info(), rangeId);
     return cluster.simulator.awaitResult(done ->
-        leader
+        instance
             .getEventLoop()
             .execute(() ->
-                FanOut.<Q, Result<R>>collectValues(
-                    requests,
-                    (request, callback) ->
-                        leader
-                            .controlLoop()
-                            .rpc()
-                            .call(endpoint, method, request, TIMEOUT.toNanos(), callback),
-                    done)));
+                instance
+                    .controlLoop()
+                    .rpc()
+                    .call(endpoint, method, request, TIMEOUT.toNanos(), done)));
   }
 
   DataLoop getLoop(SimulatedBroker broker) {

@@ -12,9 +12,7 @@ import io.seglog.protocol.Segments;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.AbortInterval;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
-import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ParticipantOutcome;
 import io.seglog.protocol.message.RangeProducer;
@@ -23,17 +21,22 @@ import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionParticipant;
+import io.seglog.replication.ReplicationSettings;
 import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
+import io.seglog.simulation.fixture.Version2Appends;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -123,34 +126,30 @@ final class RangeTransactionTest {
   }
 
   @Test
-  void answersBeginAfterItsCommitAndStoresItOnce() {
-    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
-
-    assertThat(beginTransaction(producer).isSuccess()).isTrue();
-
-    assertThat(sumLeaderBytes()).isPositive();
-    assertThat(beginTransaction(producer).isSuccess()).isTrue();
-    assertThat(probe.findEndOffset(Isolation.READ_UNCOMMITTED)).isEqualTo(1);
-  }
-
-  @Test
-  void refusesLateBeginAndBatchOfEndedTransactionAfterSeal() {
-    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
-    commitValue(producer, "committed");
+  void refusesLateBatchOfEndedTransactionAfterSeal() {
+    WireProducer producer = sendValue(Protocol.VERSION_2, "committed");
+    assertThat(producer.copyIdentity(producer.id, Protocol.VERSION_2).endTransaction(true))
+        .isEqualTo(Errors.NONE);
     probe.verifyCommittedValues(List.of("committed"));
     probe.sealSegment(/* moves= */ true);
 
-    assertThat(beginTransaction(producer).hasErrorCode(ErrorCode.STALE_EPOCH)).isTrue();
-    assertThat(producer.produceValue(TOPIC, "late")).isEqualTo(Errors.INVALID_TXN_STATE);
+    assertThat(producer.sendValue(TOPIC, "late")).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
   }
 
+  /** Without the producer's sequence state, only the number can refuse the batch. */
   @Test
-  void refusesLateBeginDuringNextTransaction() {
-    WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
-    commitValue(producer, "committed");
-    assertThat(producer.sendValue(TOPIC, "open")).isEqualTo(Errors.NONE);
+  void refusesLateBatchDuringNextTransaction() {
+    var expiring =
+        new TransactionCluster(
+            SEED, 3, Settings.DEFAULTS.withValue(ReplicationSettings.PRODUCER_EXPIRY, "1s"));
+    var idle = new RangeProbe(expiring, TOPIC, Map.of("segment.ms", "1000"));
+    WireProducer producer = WireProducer.startProducer(expiring, "id", Protocol.VERSION_2);
+    WireProducer late = producer.copyIdentity(producer.id, Protocol.VERSION_2);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.NONE);
+    assertThat(producer.sendValue(idle.topic, "open")).isEqualTo(Errors.NONE);
+    expiring.shards.runSeconds(45);
 
-    assertThat(beginTransaction(producer).hasErrorCode(ErrorCode.STALE_EPOCH)).isTrue();
+    assertThat(late.sendValue(idle.topic, "late")).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
   }
 
   @Test
@@ -247,9 +246,8 @@ final class RangeTransactionTest {
     assertThat(probe.consumeValues(Isolation.READ_UNCOMMITTED, expected.size()))
         .isEqualTo(expected);
 
-    // After the BEGIN and a record, each pair of transactions takes 4 offsets. Compaction has
-    // merged them.
-    probe.trimRange(2 + 4 * 10);
+    // After a record, each pair of transactions takes 4 offsets. Compaction has merged them.
+    probe.trimRange(1 + 4 * 10);
     probe.verifyCommittedValues(expected.subList(10, expected.size()));
   }
 
@@ -258,7 +256,6 @@ final class RangeTransactionTest {
     int limit = TransactionTable.MAX_ENTRY_COUNT;
     int callCount = 256;
     for (int firstId = 0; firstId < limit; firstId += callCount) {
-      var requests = new ArrayList<BeginTransactionRequest>();
       var outcomes = ApplyOutcomesRequest.newBuilder();
       for (int producerId = firstId; producerId < firstId + callCount; producerId++) {
         var participant =
@@ -268,13 +265,12 @@ final class RangeTransactionTest {
                     TransactionKey.newBuilder()
                         .setProducerId(producerId)
                         .setNumber(TransactionNumbers.computeNumber(producerId, 0)));
-        requests.add(BeginTransactionRequest.newBuilder().setParticipant(participant).build());
         outcomes
             .addOutcomesBuilder()
             .setParticipant(participant)
             .setOutcome(TransactionOutcome.TRANSACTION_ABORTED);
       }
-      assertThat(probe.callLeader(ParticipantMethods.BEGIN_TRANSACTION, requests))
+      assertThat(openTransactions(LongStream.range(firstId, firstId + callCount).boxed().toList()))
           .allMatch(Result::isSuccess);
       assertThat(probe.callLeader(ParticipantMethods.APPLY_OUTCOMES, outcomes.build()).isSuccess())
           .isTrue();
@@ -283,7 +279,7 @@ final class RangeTransactionTest {
         .hasSize(limit / TransactionTable.MAX_SEGMENT_ABORT_COUNT);
     WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_2);
 
-    assertThat(beginTransaction(producer).getFailure().getMessage())
+    assertThat(openTransactions(List.of(producer.producerId)).getFirst().getFailure().getMessage())
         .contains("32768 transactional producers");
 
     cluster.shards.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS + 5);
@@ -292,7 +288,7 @@ final class RangeTransactionTest {
   }
 
   @Test
-  void letsNoVersion1BatchJoinTransactionAcrossUncleanSeal() {
+  void hidesAbortedVersion1BatchesOnBothSidesOfUncleanSeal() {
     WireProducer producer = WireProducer.startProducer(cluster, "id", Protocol.VERSION_1);
     commitValue(producer, "committed");
     assertThat(producer.sendValue(TOPIC, "interrupted")).isEqualTo(Errors.NONE);
@@ -306,7 +302,7 @@ final class RangeTransactionTest {
     cluster.shards.runSeconds(30);
     probe.<Empty>callAdmin((admin, done) -> admin.sealUncleanly(new TopicRange(TOPIC, 0), done));
 
-    assertThat(producer.produceValue(TOPIC, "after the gap")).isEqualTo(Errors.INVALID_TXN_STATE);
+    assertThat(producer.produceValue(TOPIC, "after the gap")).isEqualTo(Errors.NONE);
 
     assertThat(producer.initialize(60_000)).isEqualTo(Errors.NONE);
     commitValue(producer, "next");
@@ -358,13 +354,18 @@ final class RangeTransactionTest {
         .build();
   }
 
-  private Result<Empty> beginTransaction(WireProducer producer) {
-    return probe.callLeader(
-        ParticipantMethods.BEGIN_TRANSACTION,
-        BeginTransactionRequest.newBuilder()
-            .setParticipant(createParticipant(producer))
-            .setProducerEpoch(producer.epoch)
-            .build());
+  /** Appends a version 2 batch of epoch 0 for each producer id, without a check of that id. */
+  private List<Result<Empty>> openTransactions(List<Long> producerIds) {
+    DataLoop loop = probe.getLoop(probe.getLeader());
+    return cluster.simulator.awaitResult(done ->
+        loop.getEventLoop()
+            .execute(() ->
+                FanOut.<Long, Result<Empty>>collectValues(
+                    producerIds,
+                    (producerId, callback) ->
+                        Version2Appends.appendValue(
+                            loop, probe.rangeId, producerId, 0, "open", callback),
+                    done)));
   }
 
   private void applyOutcome(TransactionParticipant participant, TransactionOutcome outcome) {
@@ -374,11 +375,5 @@ final class RangeTransactionTest {
                 ParticipantOutcome.newBuilder().setParticipant(participant).setOutcome(outcome));
     assertThat(probe.callLeader(ParticipantMethods.APPLY_OUTCOMES, request.build()).isSuccess())
         .isTrue();
-  }
-
-  private long sumLeaderBytes() {
-    return cluster.shards.cluster.getBrokers().stream()
-        .mapToLong(broker -> probe.getLoop(broker).replication().getLeaderBytes())
-        .sum();
   }
 }

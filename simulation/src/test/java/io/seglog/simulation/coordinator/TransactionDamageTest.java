@@ -77,7 +77,7 @@ final class TransactionDamageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void hidesVersion1AbortThatLosesItsMarkerAndNextBegin(boolean isSealed) throws IOException {
+  void hidesVersion1AbortThatLosesItsMarker(boolean isSealed) throws IOException {
     WireProducer producer = startProducer(Protocol.VERSION_1);
     long number = producer.getFirstTransaction().getNumber();
     writeTransaction(producer, "aborted" + PADDING, /* commits= */ false);
@@ -87,24 +87,24 @@ final class TransactionDamageTest {
       probe.sealSegment(/* moves= */ false);
     }
 
-    loseBatches(
-        List.of(
-            encodeControl(ControlRecord.Type.ABORT, number),
-            encodeControl(ControlRecord.Type.BEGIN, number + 1)));
+    loseBatches(List.of(encodeControl(ControlRecord.Type.ABORT, number)));
 
     probe.verifyCommittedValues(expected);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void hidesOpenVersion1TransactionThatLosesItsBegin(boolean losesMarker) throws IOException {
+  void hidesOpenVersion1TransactionThatLosesItsFirstBatch(boolean losesMarker) throws IOException {
     WireProducer producer = startProducer(Protocol.VERSION_1);
     long number = producer.getFirstTransaction().getNumber();
     writeTransaction(producer, "committed", /* commits= */ true);
+    assertThat(producer.sendValue(TOPIC, new String(FIRST_VALUE, StandardCharsets.UTF_8)))
+        .isEqualTo(NONE);
     assertThat(producer.sendValue(TOPIC, "aborted")).isEqualTo(NONE);
-    var patterns = new ArrayList<>(List.of(encodeControl(ControlRecord.Type.BEGIN, number + 1)));
+    var patterns = new ArrayList<>(List.of(Unpooled.wrappedBuffer(FIRST_VALUE)));
     if (losesMarker) {
       patterns.add(encodeControl(ControlRecord.Type.COMMIT, number));
+      expected.clear();
     }
 
     loseBatches(patterns);
@@ -125,8 +125,8 @@ final class TransactionDamageTest {
         admin.alterTopic(TOPIC, 0, Map.of("retention.ms", "25000"), Set.of(), done));
     cluster.shards.runSeconds(5);
     assertThat(probe.findOffset(ClientMethods.EARLIEST_TIMESTAMP, Isolation.READ_COMMITTED))
-        .isEqualTo(2);
-    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2);
+        .isEqualTo(1);
+    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(1);
 
     assertThat(producer.endTransaction(false)).isEqualTo(NONE);
     writeTransaction(producer, "committed", /* commits= */ true);

@@ -42,7 +42,7 @@ class TransactionRecoveryTest {
 
   @ParameterizedTest(name = "isEarlierOpenInBackup={0}")
   @ValueSource(booleans = {false, true})
-  void givesNoEarlierOutcomeToVersion1TransactionWhoseBeginIsTrimmed(
+  void givesNoEarlierOutcomeToVersion1TransactionWhoseStartIsTrimmed(
       boolean isEarlierOpenInBackup) {
     ShardBackup backup = readBackup(topicShardId);
     WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
@@ -54,7 +54,7 @@ class TransactionRecoveryTest {
     sendValues(producer, "trimmed", "undecided");
     long startOffset = trimToLastSegment();
 
-    assertThat(recoverShards(backup).getFirst().getReport().getUncertainTransactionCount()).isOne();
+    recoverShards(backup);
 
     assertThat(cluster.readCommittedValues(TOPIC, startOffset)).isEmpty();
     assertThat(producer.endTransaction(true)).as("commit of hidden records").isNotEqualTo(NONE);
@@ -62,13 +62,11 @@ class TransactionRecoveryTest {
 
   @ParameterizedTest
   @EnumSource(names = {"VERSION_1", "VERSION_2"})
-  void commitsTransactionWithKnownNumberWhoseStartIsTrimmed(Protocol protocol) {
+  void commitsTransactionWhoseStartIsTrimmed(Protocol protocol) {
     ShardBackup backup = readBackup(topicShardId);
     WireProducer producer = startProducer(cluster, "id", protocol);
-    if (protocol == Protocol.VERSION_2) {
-      sendValues(producer, "aborted");
-      assertThat(producer.endTransaction(false)).isEqualTo(NONE);
-    }
+    sendValues(producer, "aborted");
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
     sendValues(producer, "trimmed", "committed");
     long startOffset = trimToLastSegment();
 
@@ -79,31 +77,12 @@ class TransactionRecoveryTest {
   }
 
   @Test
-  void commitsAmbiguousNumberOnlyWhileAllCandidatesAreCommitted() {
+  void givesNoEarlierOutcomeToVersion1BatchAfterGapThatEndsRange() {
     WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
-    TransactionKey key =
-        producer.getFirstTransaction().toBuilder().setNumberIsMinimum(true).build();
-    for (boolean commits : List.of(true, true, false)) {
-      sendValues(producer, "value");
-      assertThat(producer.endTransaction(commits)).isEqualTo(NONE);
-
-      assertThat(cluster.resolveOutcome(key))
-          .isEqualTo(
-              commits
-                  ? TransactionOutcome.TRANSACTION_COMMITTED
-                  : TransactionOutcome.TRANSACTION_ABORTED);
-    }
-
-    startProducer(cluster, "id", Protocol.VERSION_2);
-
-    assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_ABORTED);
-  }
-
-  @Test
-  void refusesVersion1BatchAfterGapThatEndsRange() {
-    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_1);
-    ShardBackup backup = readBackup(topicShardId);
     sendValues(producer, "first", "second");
+    ShardBackup backup = readBackup(topicShardId);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(producer.addPartition(TOPIC)).isEqualTo(NONE);
     ShardInfo shard = getShard(topicShardId);
     List<SimulatedBroker> voters = listVoters(shard).toList();
     voters.forEach(SimulatedBroker::wipeDisk);
@@ -111,8 +90,9 @@ class TransactionRecoveryTest {
 
     assertThat(backup.recoverShard(shard).getLeavesGaps()).isTrue();
 
-    // The lost disks may hold the marker of that transaction, and the BEGIN of another.
-    assertThat(producer.produceValue(TOPIC, "unnumbered")).isNotEqualTo(NONE);
+    assertThat(producer.produceValue(TOPIC, "aborted")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(cluster.readCommittedValues(TOPIC)).doesNotContain("aborted");
   }
 
   @ParameterizedTest

@@ -122,7 +122,7 @@ class LinkFuzzTest extends FuzzTestBase {
     writeHeader(entries, ReplicationFrames.SOLE);
     writeHeader(entries, ReplicationFrames.BATCH)
         .writeLong(1)
-        .writeBytes(encodeControlBatch(1, ControlRecord.Type.BEGIN));
+        .writeBytes(encodeControlBatch(1, ControlRecord.Type.COMMIT));
     writeHeader(entries, ReplicationFrames.BARE_BATCH)
         .writeBytes(encodeControlBatch(2, ControlRecord.Type.ABORT));
     writeHeader(entries, ReplicationFrames.BARE_BATCH)

@@ -18,16 +18,12 @@ import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TransactionOutcome;
-import io.seglog.protocol.record.BatchBuilder;
 import io.seglog.protocol.record.RecordCursor;
-import io.seglog.replication.AppendListener;
-import io.seglog.replication.AppendOptions;
-import io.seglog.replication.LeaderRange;
-import io.seglog.replication.TransactionMode;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.server.Broker;
 import io.seglog.server.DataLoop;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.fixture.Version2Appends;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,35 +125,8 @@ final class TransactionRebuildTest {
   }
 
   private void appendValue(long producerId, int sequence, String value) {
-    var builder = new BatchBuilder(0);
-    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-    builder.appendRecord(1, bytes, bytes, List.of());
-    var batch = new BatchView();
-    batch.wrapBuffer(builder.buildBatch(producerId, (short) 0, sequence), 0);
-    if (producerId != BatchView.NO_PRODUCER_ID) {
-      batch.addAttributes(BatchView.TRANSACTIONAL_FLAG);
-    }
-    AppendOptions options =
-        AppendOptions.ofWriter(0, false).withTransactionMode(TransactionMode.VERSION_2);
     callLeader((broker, loop, done) ->
-        loop.replication()
-            .getRangeLeaders()
-            .appendBatch(
-                rangeId,
-                batch,
-                options,
-                new AppendListener() {
-                  @Override
-                  public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-                    done.accept(Result.DONE);
-                  }
-
-                  @Override
-                  public void onAppendFailed(int tag, Failure failure) {
-                    done.accept(Result.ofFailure(failure));
-                  }
-                },
-                0));
+        Version2Appends.appendValue(loop, rangeId, producerId, sequence, value, done));
   }
 
   private void applyOutcome(long producerId, TransactionOutcome outcome) {
