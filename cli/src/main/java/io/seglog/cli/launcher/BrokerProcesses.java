@@ -18,6 +18,9 @@ import java.util.Optional;
 public final class BrokerProcesses {
   private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
 
+  /** Also bounds the wait for an unreadable process that has taken a broker's pid. */
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
+
   private BrokerProcesses() {}
 
   /** Returns the broker's process, unless it has exited or its pid belongs to another program. */
@@ -51,6 +54,14 @@ public final class BrokerProcesses {
           "not all of the processes %s exited within %d s of SIGKILL"
               .formatted(processes, KILL_TIMEOUT.toSeconds()));
     }
+    // A broker that exits by itself loses its command line before it releases its ports.
+    waitForExit(
+        brokers.stream()
+            .flatMap(
+                broker -> Optional.ofNullable(broker.pid()).flatMap(ProcessHandle::of).stream())
+            .filter(process -> process.info().commandLine().isEmpty())
+            .toList(),
+        EXIT_TIMEOUT);
   }
 
   /**
