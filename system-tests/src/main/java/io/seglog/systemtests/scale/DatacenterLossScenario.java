@@ -21,6 +21,7 @@ final class DatacenterLossScenario implements Scenario {
   private static final int PARTITION_MARGIN_SECONDS = 3;
 
   private static final int SAMPLE_MILLIS = -4000;
+  private static final int LARGE_BROKER_COUNT = 1000;
 
   private final ScenarioContext context;
   private final boolean hasSecondFailure;
@@ -84,7 +85,7 @@ final class DatacenterLossScenario implements Scenario {
                     "majority side stall (ms)",
                     timeline.getPercentileMillis(
                         Series.APPEND, -PARTITION_MARGIN_SECONDS, Timeline.END_SECOND, 100),
-                    context.options.partCount > 1 ? 4000 : 2000),
+                    context.options.brokerCount >= LARGE_BROKER_COUNT ? 4000 : 2000),
                 Figure.createInfo(
                     "stall after the return (ms)",
                     timeline.getPercentileMillis(

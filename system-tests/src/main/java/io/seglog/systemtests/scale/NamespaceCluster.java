@@ -9,6 +9,7 @@ import io.seglog.systemtests.Programs;
 import io.seglog.systemtests.TestCluster;
 import io.seglog.systemtests.scale.NamespaceNetwork.Rack;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,8 +40,25 @@ final class NamespaceCluster {
   String getBootstrap() {
     return network.getRacks().stream()
         .limit(2)
-        .map(rack -> rack.getAddress() + ":" + (options.basePort() + 1))
+        .map(this::getBootstrap)
         .collect(joining(","));
+  }
+
+  String getFirstDatacenter() {
+    return network.getRacks().getFirst().getDatacenter();
+  }
+
+  /** Starts a part of the load in a rack's namespace, so that it is cut off with that rack. */
+  void startLoadPart(List<String> scenarioCommand, int partIndex) throws IOException {
+    Rack rack = network.getRacks().get(partIndex % network.getRacks().size());
+    var command = new ArrayList<>(rack.createCommandPrefix());
+    command.addAll(scenarioCommand);
+    addArguments(command, "--part", partIndex, "--datacenter", rack.getDatacenter());
+    addArguments(command, "--bootstrap", getBootstrap(rack));
+    new ProcessBuilder(command)
+        .redirectOutput(Redirect.DISCARD)
+        .redirectError(Redirect.INHERIT)
+        .start();
   }
 
   /**
@@ -69,6 +87,10 @@ final class NamespaceCluster {
     runOnEachRack(rack -> new LocalFaults(openCluster(rack), 0).applyFault(plan));
     plan.sleepUntil(plan.getDurationMillis());
     network.reconnectDatacenter(plan.subject());
+  }
+
+  private String getBootstrap(Rack rack) {
+    return rack.getAddress() + ":" + (options.basePort() + 1);
   }
 
   private void runOnEachRack(Consumer<Rack> action) {

@@ -183,8 +183,8 @@ public final class ScenarioCommand implements Callable<Integer> {
     if (bootstrap != null) {
       return runOnExternalCluster(topics, bootstrap);
     }
-    if (options.partCount > 1 || clusterDirectory != null) {
-      throw new IllegalArgumentException("--parts and --dir require --bootstrap");
+    if (clusterDirectory != null) {
+      throw new IllegalArgumentException("--dir requires --bootstrap");
     }
     if (namespaceDirectory != null) {
       return runOnNamespaceCluster(topics, namespaceDirectory);
@@ -195,9 +195,10 @@ public final class ScenarioCommand implements Callable<Integer> {
       }
       terminal.printMessage("Without network namespaces, ip and nft, the data center is paused");
     }
-    if (brokerCoreCount > 0 || launcherFile != null) {
+    if (brokerCoreCount > 0 || launcherFile != null || options.partCount > 1) {
       throw new IllegalArgumentException(
-          "--broker-cores and --launcher require namespaces, and only data center scenarios");
+          "without --bootstrap, --broker-cores, --launcher and --parts require namespaces, and only"
+              + " data center scenarios");
     }
     int firstPort = basePort > 0 ? basePort : Ports.findFreeBasePort(2 * options.brokerCount);
     try (var cluster = new TestCluster(options.brokerCount, createClusterOptions(firstPort))) {
@@ -218,11 +219,18 @@ public final class ScenarioCommand implements Callable<Integer> {
     }
   }
 
+  /** Returns the command that runs this program again with the same arguments. */
+  private List<String> createOwnCommand() {
+    var arguments =
+        new ArrayList<>(Programs.createJavaCommand(ScenarioCommand.class, "-XX:+UseZGC"));
+    arguments.addAll(Objects.requireNonNull(command).commandLine().getParseResult().originalArgs());
+    return arguments;
+  }
+
   private int restartInNamespace() throws IOException {
     Path directory = Files.createTempDirectory("seglog-cluster-");
     var arguments = new ArrayList<>(NamespaceNetwork.UNSHARE_COMMAND);
-    arguments.addAll(Programs.createJavaCommand(ScenarioCommand.class, "-XX:+UseZGC"));
-    arguments.addAll(Objects.requireNonNull(command).commandLine().getParseResult().originalArgs());
+    arguments.addAll(createOwnCommand());
     arguments.add(NAMESPACE_OPTION + "=" + directory);
     Process process = new ProcessBuilder(arguments).redirectError(Redirect.INHERIT).start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
@@ -253,6 +261,12 @@ public final class ScenarioCommand implements Callable<Integer> {
             options.brokerCount,
             createClusterOptions(basePort > 0 ? basePort : ClusterOptions.DEFAULT_BASE_PORT));
     cluster.startCluster(brokerCoreCount);
+    for (int partIndex = 1; partIndex < options.partCount; partIndex++) {
+      cluster.startLoadPart(createOwnCommand(), partIndex);
+    }
+    if (options.partCount > 1) {
+      options.datacenter = cluster.getFirstDatacenter();
+    }
     return runScenarios(topics, cluster.getBootstrap(), cluster::applyFault);
   }
 
