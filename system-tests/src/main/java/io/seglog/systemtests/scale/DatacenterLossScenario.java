@@ -1,5 +1,6 @@
 package io.seglog.systemtests.scale;
 
+import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.systemtests.scale.FaultPlan.Action;
 import io.seglog.systemtests.scale.LeaderSample.RangeChange;
@@ -7,10 +8,9 @@ import io.seglog.systemtests.scale.Timeline.Series;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The last data center is cut off, with the parts that run in it, and then reconnected. With a
@@ -23,9 +23,19 @@ final class DatacenterLossScenario implements Scenario {
   private static final int SAMPLE_MILLIS = -4000;
   private static final int LARGE_BROKER_COUNT = 1000;
 
+  private record Append(long dueNanos, long latencyNanos) {
+    Append selectLonger(Append other) {
+      return latencyNanos >= other.latencyNanos ? this : other;
+    }
+
+    void addTo(Timeline timeline, Series series) {
+      timeline.recordLatency(series, dueNanos, latencyNanos);
+    }
+  }
+
   private final ScenarioContext context;
   private final boolean hasSecondFailure;
-  private volatile @Nullable LeaderSample leaders;
+  private volatile List<RangeChange> changes = List.of();
 
   DatacenterLossScenario(ScenarioContext context, boolean hasSecondFailure) {
     this.context = context;
@@ -55,10 +65,28 @@ final class DatacenterLossScenario implements Scenario {
   public void runClients(FaultPlan plan) {
     plan.sleepUntil(SAMPLE_MILLIS);
     var sample = LeaderSample.readRoutes(context);
-    leaders = sample;
-    context.setLiveLeaderRanges((topicName, rangeIndex) ->
-        sample.containsTopic(topicName)
-            && !plan.silencesBroker(sample.getRoute(topicName, rangeIndex).getLeaderId()));
+    Timeline timeline = context.getTimeline();
+    var longestAppends = new ConcurrentHashMap<TopicRange, Append>();
+    context.setAppendObserver((range, dueNanos, isFirst) -> {
+      if (!sample.containsTopic(range.topic()) || plan.silencesBroker(sample.getLeaderId(range))) {
+        return;
+      }
+      var append = new Append(dueNanos, System.nanoTime() - dueNanos);
+      append.addTo(timeline, Series.LIVE_LEADER_APPEND);
+      if (isFirst) {
+        append.addTo(timeline, Series.FIRST_APPEND);
+      } else if (timeline.countsAsStall(dueNanos)) {
+        longestAppends.merge(range, append, Append::selectLonger);
+      }
+    });
+    plan.sleepUntil(plan.getDurationMillis() + context.options.baseline.toMillis());
+    var laterSample = LeaderSample.readRoutes(context);
+    changes = laterSample.listChangesSince(sample);
+    longestAppends.forEach((range, append) -> {
+      if (laterSample.getLeaderId(range) == sample.getLeaderId(range)) {
+        append.addTo(timeline, Series.KEPT_LEADER_APPEND);
+      }
+    });
   }
 
   @Override
@@ -95,6 +123,12 @@ final class DatacenterLossScenario implements Scenario {
                     timeline.getStallMillis(Series.LIVE_LEADER_APPEND),
                     hasSecondFailure ? 2000 : 100),
                 Figure.createInfo(
+                    "of those, a producer's first to a topic (ms)",
+                    timeline.getStallMillis(Series.FIRST_APPEND)),
+                Figure.createInfo(
+                    "of the others, with a kept leader (ms)",
+                    timeline.getStallMillis(Series.KEPT_LEADER_APPEND)),
+                Figure.createInfo(
                     "appends sent on the minority side",
                     (double)
                         timeline.countOperations(
@@ -103,14 +137,11 @@ final class DatacenterLossScenario implements Scenario {
                     "of those, acknowledged while cut off",
                     timeline.countCompletedWithin(
                         Series.ISOLATED_APPEND, PARTITION_MARGIN_SECONDS, endSecond))));
-    figures.addAll(
-        evaluateSeals(
-            plan,
-            LeaderSample.readRoutes(context).listChangesSince(Objects.requireNonNull(leaders))));
+    figures.addAll(evaluateSeals(plan));
     return figures;
   }
 
-  private List<Figure> evaluateSeals(FaultPlan plan, List<RangeChange> changes) {
+  private List<Figure> evaluateSeals(FaultPlan plan) {
     Predicate<RangeChange> keptLeader = change -> change.leaderId() == change.formerLeaderId();
     Predicate<RangeChange> hadLiveLeader = change -> !plan.silencesBroker(change.formerLeaderId());
     double sealsPerRange = (double) countSeals(changes, _ -> true) / changes.size();

@@ -1,6 +1,7 @@
 package io.seglog.systemtests.scale;
 
 import io.seglog.client.admin.Admin;
+import io.seglog.client.common.TopicRange;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import java.util.ArrayList;
@@ -43,7 +44,11 @@ record LeaderSample(Map<String, List<Route>> routesByTopic) {
     return routesByTopic.containsKey(topicName);
   }
 
-  Route getRoute(String topicName, int rangeIndex) {
+  int getLeaderId(TopicRange range) {
+    return getRoute(range.topic(), range.index()).getLeaderId();
+  }
+
+  private Route getRoute(String topicName, int rangeIndex) {
     return Objects.requireNonNull(routesByTopic.get(topicName)).get(rangeIndex);
   }
 

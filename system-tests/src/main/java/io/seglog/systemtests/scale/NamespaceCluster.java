@@ -38,10 +38,7 @@ final class NamespaceCluster {
 
   /** Returns brokers of the first two data centers, which no scenario isolates. */
   String getBootstrap() {
-    return network.getRacks().stream()
-        .limit(2)
-        .map(this::getBootstrap)
-        .collect(joining(","));
+    return network.getRacks().stream().limit(2).map(this::getBootstrap).collect(joining(","));
   }
 
   String getFirstDatacenter() {

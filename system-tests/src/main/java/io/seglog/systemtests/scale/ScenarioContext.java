@@ -2,6 +2,7 @@ package io.seglog.systemtests.scale;
 
 import io.seglog.client.SeglogClient;
 import io.seglog.client.common.ClientConfig;
+import io.seglog.client.common.TopicRange;
 import io.seglog.history.History;
 import io.seglog.loadgen.workload.TopicSet;
 import io.seglog.protocol.message.ShardInfo;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +25,12 @@ import org.slf4j.LoggerFactory;
 
 /** The clients, the history and the current timeline of one part. Thread-safe. */
 final class ScenarioContext implements AutoCloseable {
+  /** Observes each acknowledged append of the load, on the thread of its producer. */
+  interface AppendObserver {
+    /** {@code isFirst} says that its producer had no acknowledgement for the topic at the send. */
+    void onAppend(TopicRange range, long dueNanos, boolean isFirst);
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(ScenarioContext.class);
   private static final int LOOP_COUNT = 2;
   private static final int MAX_LOGGED_FAILURE_COUNT = 10;
@@ -45,7 +51,7 @@ final class ScenarioContext implements AutoCloseable {
       IntStream.range(0, LOOP_COUNT).mapToObj(_ -> host.createEnvironment("scenario")).toList();
   private volatile Timeline timeline = new Timeline(System.nanoTime());
   private volatile Predicate<String> isolatedTopics = _ -> false;
-  private volatile BiPredicate<String, Integer> liveLeaderRanges = (_, _) -> false;
+  private volatile AppendObserver appendObserver = (_, _, _) -> {};
 
   ScenarioContext(ScenarioOptions options, TopicSet topics, ClientConfig config) {
     this.options = options;
@@ -88,7 +94,7 @@ final class ScenarioContext implements AutoCloseable {
 
   Timeline startTimeline(FaultPlan plan, Predicate<String> newIsolatedTopics) {
     isolatedTopics = newIsolatedTopics;
-    liveLeaderRanges = (_, _) -> false;
+    appendObserver = (_, _, _) -> {};
     timeline =
         new Timeline(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(plan.getElapsedMillis()));
     return timeline;
@@ -98,15 +104,19 @@ final class ScenarioContext implements AutoCloseable {
     return timeline.getFaultNanos();
   }
 
-  /** Selects the ranges of {@link Series#LIVE_LEADER_APPEND} by topic name and range index. */
-  void setLiveLeaderRanges(BiPredicate<String, Integer> filter) {
-    liveLeaderRanges = filter;
+  Timeline getTimeline() {
+    return timeline;
   }
 
-  void recordAppend(String topicName, int rangeIndex, long dueNanos) {
-    recordOperation(Series.APPEND, topicName, dueNanos);
-    if (liveLeaderRanges.test(topicName, rangeIndex)) {
-      recordOperation(Series.LIVE_LEADER_APPEND, topicName, dueNanos);
+  /** Sets the observer until the next timeline starts. */
+  void setAppendObserver(AppendObserver observer) {
+    appendObserver = observer;
+  }
+
+  void recordAppend(TopicRange range, long dueNanos, boolean isFirst) {
+    recordOperation(Series.APPEND, range.topic(), dueNanos);
+    if (!isolatedTopics.test(range.topic())) {
+      appendObserver.onAppend(range, dueNanos, isFirst);
     }
   }
 

@@ -31,13 +31,20 @@ final class Timeline {
     /** Operations of any other series that failed, except isolated ones. */
     FAILURE,
     /** Those of {@link #APPEND} whose range had a leader that the fault does not affect. */
-    LIVE_LEADER_APPEND
+    LIVE_LEADER_APPEND,
+    /**
+     * Those of {@link #LIVE_LEADER_APPEND} that needed their producer's first lookup of a topic.
+     */
+    FIRST_APPEND,
+    /** The longest other append of each range that had the same leader after the scenario. */
+    KEPT_LEADER_APPEND
   }
 
   /** The encoded latencies of one second of one series. */
   record Bucket(Series series, int second, String histogram) {}
 
   static final int END_SECOND = Integer.MAX_VALUE;
+  private static final int FIRST_STALL_SECOND = -1;
   private static final int SIGNIFICANT_DIGIT_COUNT = 2;
 
   private final long faultNanos;
@@ -78,7 +85,14 @@ final class Timeline {
 
   /** Returns the longest latency, including that of operations in flight when the fault started. */
   double getStallMillis(Series series) {
-    return getPercentileMillis(series, -1, END_SECOND, 100);
+    return getPercentileMillis(series, FIRST_STALL_SECOND, END_SECOND, 100);
+  }
+
+  /**
+   * Returns whether {@link #getStallMillis} covers an operation that was due at {@code dueNanos}.
+   */
+  boolean countsAsStall(long dueNanos) {
+    return dueNanos - faultNanos >= TimeUnit.SECONDS.toNanos(FIRST_STALL_SECOND);
   }
 
   long countOperations(Series series, int fromSecond, int toSecond) {

@@ -1,5 +1,6 @@
 package io.seglog.systemtests.scale;
 
+import io.seglog.client.common.TopicRange;
 import io.seglog.loadgen.driver.Driver;
 import io.seglog.loadgen.verification.RecordFormat;
 import io.seglog.loadgen.workload.RangeSlot;
@@ -8,7 +9,9 @@ import io.seglog.systemtests.scale.Timeline.Series;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Adds the appends and reads of the load generator to the timeline of the running scenario. */
 record TimelineDriver(Driver delegate, ScenarioContext context) implements Driver {
@@ -25,7 +28,7 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
 
   @Override
   public Sender openProducer(Workload workload) {
-    return new TimedSender(delegate.openProducer(workload), context);
+    return new TimedSender(delegate.openProducer(workload), context, ConcurrentHashMap.newKeySet());
   }
 
   @Override
@@ -39,7 +42,8 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
     delegate.close();
   }
 
-  private record TimedSender(Sender sender, ScenarioContext context) implements Sender {
+  private record TimedSender(Sender sender, ScenarioContext context, Set<String> acknowledgedTopics)
+      implements Sender {
     @Override
     public void prepareTopics(List<String> topicNames) {
       sender.prepareTopics(topicNames);
@@ -49,6 +53,7 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
     public void sendRecord(
         String topicName, int rangeIndex, long key, byte[] value, SendListener listener) {
       long dueNanos = RecordFormat.getIntendedNanos(ByteBuffer.wrap(value));
+      boolean isFirst = !acknowledgedTopics.contains(topicName);
       sender.sendRecord(
           topicName,
           rangeIndex,
@@ -57,7 +62,10 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
           new SendListener() {
             @Override
             public void onAcknowledged(long offset) {
-              context.recordAppend(topicName, rangeIndex, dueNanos);
+              if (isFirst) {
+                acknowledgedTopics.add(topicName);
+              }
+              context.recordAppend(new TopicRange(topicName, rangeIndex), dueNanos, isFirst);
               listener.onAcknowledged(offset);
             }
 
