@@ -102,6 +102,24 @@ class ProducerCoreTest {
   }
 
   @Test
+  void defersOnlyLookupsThatFollowUnansweredOne() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
+    cluster.shardAvailable = false;
+    sendRecord(ScriptedCluster.TOPIC, 10);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    cluster.shardAvailable = true;
+    awaitResults();
+    assertThat(cluster.operations.getFirst().getDeferrable()).isFalse();
+    assertThat(cluster.operations.getLast().getDeferrable()).isTrue();
+
+    cluster.simulator.runFor(Duration.ofMinutes(3));
+    sendAndAwait();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.operations.getLast().getDeferrable()).isFalse();
+  }
+
+  @Test
   void repeatsFailedLookupAtLimitedRateUntilClosed() throws IOException {
     startProducer(1, ProducerConfig.DEFAULT);
     sendAndAwait();

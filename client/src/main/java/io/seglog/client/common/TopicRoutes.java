@@ -33,6 +33,13 @@ public final class TopicRoutes {
   private final Set<Integer> unreachableLeaderIds = new TreeSet<>();
   private @Nullable TopicInfo topic;
   private boolean deferrable;
+
+  /**
+   * When an outage ends, all topics that it stopped are looked up at once. Those lookups are
+   * deferrable, so that clients which the outage did not affect do not wait behind them.
+   */
+  private boolean lastLookupUnanswered;
+
   private boolean lookupRequested;
   private boolean lookupRunning;
   private long nextLookupNanos;
@@ -65,6 +72,13 @@ public final class TopicRoutes {
   public void lookUpTopic(Consumer<Result<TopicInfo>> callback) {
     nextLookupCallbacks.add(callback);
     requestLookup();
+  }
+
+  /**
+   * Returns whether {@code lookup} is the shard's answer, which may be that the topic is unknown.
+   */
+  public static boolean isAnswered(Result<?> lookup) {
+    return lookup.isSuccess() || !Failures.isRetryable(lookup.getFailure());
   }
 
   /** Lets brokers serve the lookups of producers before those of this object. */
@@ -133,10 +147,11 @@ public final class TopicRoutes {
             Operation.newBuilder()
                 .setLookupTopic(lookup)
                 .setWaitsForBacklog(waitsForBacklog)
-                .setDeferrable(deferrable),
+                .setDeferrable(deferrable || (waitsForBacklog && lastLookupUnanswered)),
             lookupTimeoutNanos,
             response -> {
               lookupRunning = false;
+              lastLookupUnanswered = !isAnswered(response);
               scheduleRequestedLookup();
               Result<TopicInfo> result = applyResponse(response);
               callbacks.forEach(callback -> callback.accept(result));

@@ -251,7 +251,7 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
     lookupRunning = false;
     cancelRangeCountTimer();
     lookupFailure = result.isFailure() ? result.getFailure() : null;
-    if (UnavailableShards.isAnswered(result)) {
+    if (TopicRoutes.isAnswered(result)) {
       lookupDue = false;
     } else {
       markShardUnavailable();

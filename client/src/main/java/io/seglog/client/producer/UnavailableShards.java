@@ -2,7 +2,6 @@ package io.seglog.client.producer;
 
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRoutes;
-import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.Environment;
@@ -22,10 +21,6 @@ final class UnavailableShards {
 
   UnavailableShards(ClientContext client) {
     this.client = client;
-  }
-
-  static boolean isAnswered(Result<TopicInfo> lookup) {
-    return lookup.isSuccess() || !Failures.isRetryable(lookup.getFailure());
   }
 
   boolean containsShard(int shardId) {
@@ -71,7 +66,7 @@ final class UnavailableShards {
     }
 
     private void handleLookup(Result<TopicInfo> result) {
-      if (isAnswered(result)) {
+      if (TopicRoutes.isAnswered(result)) {
         probesByShardId.remove(shardId, this);
       } else {
         scheduleLookup();

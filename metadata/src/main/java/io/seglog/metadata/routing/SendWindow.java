@@ -25,19 +25,33 @@ final class SendWindow {
   /** A longer round trip is not the latency of the network and the disks alone. */
   private static final long MAX_BASE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
+  /**
+   * The rise per answer of a deferrable base while the window is smallest. A delay that lasts then
+   * is not caused by this window, and may be the distance of a new leader.
+   */
+  private static final long DEFERRABLE_BASE_RISE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final boolean isDeferrable;
   private final long targetDelayNanos;
   private int size = MIN_SIZE;
   private int usedCount;
   private long baseRoundTripNanos = MAX_BASE_NANOS;
 
   SendWindow(boolean isDeferrable) {
+    this.isDeferrable = isDeferrable;
     targetDelayNanos = isDeferrable ? DEFERRABLE_TARGET_DELAY_NANOS : TARGET_DELAY_NANOS;
   }
 
-  /** Forgets what an earlier burst has shown, because all brokers may now start at once. */
+  /**
+   * Forgets what an earlier burst has shown, because all brokers may now start at once. Deferrable
+   * operations keep their base round trip: after an outage they resume on congested brokers, whose
+   * delay a new base would include.
+   */
   void reset(int brokerCount) {
     size = Math.max(MIN_SIZE, INITIAL_CLUSTER_SIZE / Math.max(1, brokerCount));
-    baseRoundTripNanos = MAX_BASE_NANOS;
+    if (!isDeferrable) {
+      baseRoundTripNanos = MAX_BASE_NANOS;
+    }
   }
 
   /** Returns 0 until half of the window is free, so that requests stay large. */
@@ -51,7 +65,9 @@ final class SendWindow {
 
   void endRequest(int operationCount, boolean isAnswered, long roundTripNanos) {
     if (isAnswered) {
-      baseRoundTripNanos = Math.min(baseRoundTripNanos, roundTripNanos);
+      long riseNanos = isDeferrable && size == MIN_SIZE ? DEFERRABLE_BASE_RISE_NANOS : 0;
+      baseRoundTripNanos =
+          Math.min(Math.min(baseRoundTripNanos + riseNanos, MAX_BASE_NANOS), roundTripNanos);
     }
     long delayNanos = roundTripNanos - baseRoundTripNanos;
     if (delayNanos > 2 * targetDelayNanos) {

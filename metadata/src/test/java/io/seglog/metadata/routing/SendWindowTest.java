@@ -9,7 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class SendWindowTest {
-  private final SendWindow window = new SendWindow(/* isDeferrable= */ false);
+  private SendWindow window = new SendWindow(/* isDeferrable= */ false);
 
   @ParameterizedTest
   @CsvSource({"0,1024", "4,256", "4000,8"})
@@ -64,6 +64,36 @@ class SendWindowTest {
 
     IntStream.range(0, 20).forEach(_ -> sendFullWindow(false, 3000));
     assertThat(window.getFreeCount()).isEqualTo(8);
+  }
+
+  @Test
+  void deferrableWindowShrinksOnCongestionThatFollowsReset() {
+    window = new SendWindow(/* isDeferrable= */ true);
+    sendFullWindow(true, 5);
+
+    window.reset(16);
+
+    assertThat(sendFullWindow(true, 400)).isEqualTo(32);
+  }
+
+  @Test
+  void deferrableWindowGrowsAgainWithMoreDistantLeader() {
+    window = new SendWindow(/* isDeferrable= */ true);
+    sendFullWindow(true, 5);
+
+    IntStream.range(0, 60).forEach(_ -> sendFullWindow(true, 155));
+
+    assertThat(window.getFreeCount()).isEqualTo(8192);
+  }
+
+  @Test
+  void deferrableWindowKeepsBaseDuringItsOwnBacklog() {
+    window = new SendWindow(/* isDeferrable= */ true);
+    sendFullWindow(true, 5);
+
+    IntStream.range(0, 60).forEach(_ -> sendFullWindow(true, 100));
+
+    assertThat(window.getFreeCount()).isEqualTo(16);
   }
 
   /** Returns the size after the request. */

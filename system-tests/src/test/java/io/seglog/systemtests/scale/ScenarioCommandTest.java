@@ -46,9 +46,18 @@ class ScenarioCommandTest {
         .containsPattern("replication_recoveries +[1-9]");
   }
 
+  @Test
+  void cutsOffClientsWithTheirDatacenter() {
+    assumeTrue(NamespaceNetwork.isSupported(), "the system allows no network namespace");
+
+    assertThat(runScenarios(List.of("datacenter-loss"), "--parts=3", "--run=test", "-w", "teams=3"))
+        .containsPattern("acknowledged while cut off +0 ");
+  }
+
   /** Requires that no guarantee is violated and that each plot exists, and returns the report. */
-  private String runScenarios(List<String> names) {
+  private String runScenarios(List<String> names, String... options) {
     var arguments = new ArrayList<>(names);
+arguments.addAll(List.of(options));
     arguments.addAll(List.of(SMALL_RUN_OPTIONS.split(" ")));
     arguments.add(outputDirectory.toString());
     var output = new ByteArrayOutputStream();
