@@ -1,5 +1,4 @@
-#!/usr/bin/env python3
-"""Exhaustive check of the rules in docs/internals/formats/range-transactions.md.
+"""Exhaustive check of the rules in docs/internals/rules/transactions.md.
 
 There is one model per Kafka transaction version. Each assumes one outcome per
 number, and has one producer, 2 ranges, 2 client transactions, a timeout,
@@ -10,23 +9,17 @@ Not covered: the register, group offsets, expiry, compaction, the lookup of
 aborts in sealed segments, and the seal protocol itself.
 
 Each mutation drops one rule and must yield a counterexample, which is printed
-as a test scenario. Arguments select models by name: version1, version2.
+as a test scenario.
 """
 import sys
-from collections import deque
-from collections.abc import Callable, Iterator
-from typing import NamedTuple, TypeVar
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from state_search import Model, check_models, set_item
 
 COMMIT, ABORT, FENCE = "COMMIT", "ABORT", "FENCE"
 NO_OUTCOME = ""
 NO_NUMBER = -1
-T = TypeVar("T")
-
-
-def set_item(values: tuple[T, ...], index: int, value: T) -> tuple[T, ...]:
-    return values[:index] + (value,) + values[index + 1:]
-
-
 TRANSACTION_COUNT = 2
 # How many ranges each client transaction writes, by version. Version 1 has many more interleavings.
 RANGE_COUNTS = {1: (2, 1), 2: (2, 2)}
@@ -286,7 +279,7 @@ def generate_participant_steps(
     yield from generate_leader_steps(s, mutation)
 
 
-def find_participant_violation(s: ParticipantState, _mutation: str) -> str | None:
+def find_participant_violation(s: ParticipantState) -> str | None:
     outcomes_by_transaction = [{result} for result in s.results] + [set()] * (TRANSACTION_COUNT - len(s.results))
     for index, r in enumerate(s.ranges):
         for offset, record in enumerate(r.log):
@@ -307,14 +300,6 @@ def find_participant_violation(s: ParticipantState, _mutation: str) -> str | Non
     return None
 
 
-class Model(NamedTuple):
-    name: str
-    initial_state: tuple
-    generate_steps: Callable[[tuple, str], Iterator[tuple[str, tuple]]]
-    find_violation: Callable[[tuple, str], str | None]
-    mutations: tuple[str, ...]
-
-
 MODELS = (
     Model("version2", ParticipantState(), lambda s, mutation: generate_participant_steps(s, 2, mutation),
           find_participant_violation, VERSION_2_MUTATIONS),
@@ -323,37 +308,5 @@ MODELS = (
 )
 
 
-def search_states(model: Model, mutation: str) -> tuple[int, list[str]]:
-    """Returns the state count and the shortest counterexample, which is empty if none exists."""
-    parents: dict[tuple, tuple[tuple, str] | None] = {model.initial_state: None}
-    queue = deque([model.initial_state])
-    while queue:
-        state = queue.popleft()
-        if violation := model.find_violation(state, mutation):
-            trace = [f"VIOLATION: {violation}"]
-            while parent := parents[state]:
-                state, label = parent
-                trace.append(label)
-            return len(parents), trace[::-1]
-        for label, successor in model.generate_steps(state, mutation):
-            if successor not in parents:
-                parents[successor] = (state, label)
-                queue.append(successor)
-    return len(parents), []
-
-
-def main() -> int:
-    failure_count = 0
-    for model in MODELS:
-        if sys.argv[1:] and model.name not in sys.argv[1:]:
-            continue
-        for mutation in ("", *model.mutations):
-            state_count, trace = search_states(model, mutation)
-            print(f"{model.name}, {mutation or 'all rules'}: {state_count} states,"
-                  f" {'; '.join(trace) or 'no violation'}", flush=True)
-            failure_count += bool(trace) != bool(mutation)
-    return 1 if failure_count else 0
-
-
 if __name__ == "__main__":
-    sys.exit(main())
+    sys.exit(check_models(*MODELS))
