@@ -2,13 +2,16 @@ package io.seglog.kafka.connection;
 
 import static java.util.Objects.requireNonNull;
 
+import java.nio.ByteBuffer;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.ApiVersionsRequest;
 
@@ -34,6 +37,9 @@ public final class ApiRegistry {
 
   private final Map<ApiKeys, Api<?>> apisByKey = new EnumMap<>(ApiKeys.class);
 
+  /** The body of each version's ApiVersions response, which every new connection requests. */
+  private final Map<Short, ByteBuffer> listingsByVersion = new HashMap<>();
+
   /** Creates a copy, in which registrations may be replaced. */
   public ApiRegistry(ApiRegistry original) {
     apisByKey.putAll(original.apisByKey);
@@ -50,6 +56,7 @@ public final class ApiRegistry {
   public <R extends AbstractRequest> void registerApi(
       ApiKeys key, int maxVersion, Class<R> requestClass, Consumer<KafkaCall<R>> handler) {
     apisByKey.put(key, new Api<>(maxVersion, requestClass, handler));
+    listingsByVersion.clear();
   }
 
   boolean isSupported(ApiKeys key, short version) {
@@ -111,7 +118,20 @@ public final class ApiRegistry {
   private void negotiateVersions(KafkaCall<ApiVersionsRequest> call) {
     call.getConnection()
         .setProfile(ClientProfile.fromHandshake(call.getHeader(), call.getRequest().data()));
-    call.sendResponse(
-        listVersions(call.getRequest().isValid() ? Errors.NONE : Errors.INVALID_REQUEST));
+    if (!call.getRequest().isValid()) {
+      call.sendResponse(listVersions(Errors.INVALID_REQUEST));
+      return;
+    }
+    ByteBuffer body =
+        listingsByVersion.computeIfAbsent(
+            call.getVersion(),
+            version ->
+                MessageUtil.toByteBufferAccessor(listVersions(Errors.NONE), version).buffer());
+    // In every version, the header of this response is only the correlation id.
+    call.sendFrame(
+        call.getConnection()
+            .allocateFrame(Integer.BYTES + body.remaining())
+            .writeInt(call.getHeader().correlationId())
+            .writeBytes(body.duplicate()));
   }
 }
