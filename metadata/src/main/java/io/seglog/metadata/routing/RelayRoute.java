@@ -83,8 +83,14 @@ final class RelayRoute {
   /** Makes this broker call the shard itself, so that relays form no chain. */
   void serveAsRelay() {
     servingEndNanos = clock.getNanoTime() + RelayMonitor.MEMORY_NANOS;
+    abandonRelay();
+  }
+
+  /** Has the requests in flight on the relay, if there is one, sent again. */
+  void abandonRelay() {
     if (relay != null) {
-      abandonRelay();
+      relay = null;
+      changeListener.run();
     }
   }
 
@@ -148,10 +154,5 @@ final class RelayRoute {
   private void bypassRelay() {
     failureCount.increment();
     abandonRelay();
-  }
-
-  private void abandonRelay() {
-    relay = null;
-    changeListener.run();
   }
 }

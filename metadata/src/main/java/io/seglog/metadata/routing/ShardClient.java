@@ -100,6 +100,9 @@ final class ShardClient {
     locator.onShardChange(shard);
     if (intervalEpoch != shard.getIntervalEpoch()) {
       intervalEpoch = shard.getIntervalEpoch();
+      // The relay may pass a moved lookup to this broker as the child's relay. That lookup would
+      // wait for the one in flight, which waits for it.
+      relayRoute.abandonRelay();
       for (OperationQueue queue : List.copyOf(queuesByClass.values())) {
         List.copyOf(queue.unsent).forEach(pending -> rerouteIfMoved(queue, pending));
       }
