@@ -46,6 +46,10 @@ record GrowthScenario(ScenarioContext context) implements Scenario {
                 Figure.createAtMost("every new broker takes appends (s)", writingSeconds, 10),
                 Figure.createAtLeast(
                     "least loaded new broker / mean", shares.findMinShare(plan.brokerIds()), 0.5),
+                Figure.createInfo(
+                    "new brokers without a sample",
+                    (double) shares.countUnsampledBrokers(plan.brokerIds())),
+                Figure.createInfo("degraded new brokers", (double) countDegradedBrokers(plan)),
                 Figure.createAtMost(
                     "sealed segments moved by adding", (double) movedSegments.getAsLong(), 0)));
     figures.addAll(shares.createFigures());
@@ -64,6 +68,13 @@ record GrowthScenario(ScenarioContext context) implements Scenario {
             "longest append (ms)",
             timeline.getStallMillis(Series.APPEND),
             context.options.getPlannedStallLimitMillis()));
+  }
+
+  /** A degraded broker takes no load. */
+  private long countDegradedBrokers(FaultPlan plan) {
+    return context.probe.describeLiveBrokers().stream()
+        .filter(broker -> plan.affectsBroker(broker.getInfo()) && broker.getLoad().hasDegradation())
+        .count();
   }
 
   private long countWritingBrokers(FaultPlan plan) {

@@ -36,6 +36,7 @@ record WriteShares(Map<Integer, Double> sharesByBrokerId, double hottestRangeSha
     Map<Integer, Long> startBytes = context.probe.readMetric(brokers, WRITTEN_BYTES_METRIC);
     plan.sleepUntil(endMillis);
     Map<Integer, Long> bytes = context.probe.readMetric(brokers, WRITTEN_BYTES_METRIC);
+    bytes.keySet().retainAll(startBytes.keySet());
     bytes.replaceAll((id, endBytes) -> endBytes - startBytes.getOrDefault(id, endBytes));
     double meanBytes = bytes.values().stream().mapToLong(Long::longValue).average().orElseThrow();
     return new WriteShares(
@@ -44,6 +45,11 @@ record WriteShares(Map<Integer, Double> sharesByBrokerId, double hottestRangeSha
                 Collectors.toMap(
                     Map.Entry::getKey, entry -> (double) entry.getValue() / meanBytes)),
         measureHottestRangeTraffic(context) * bytes.size() / ReplicaSet.FULL_SIZE);
+  }
+
+  /** Counts the brokers that missed a sample. {@link #findMinShare} gives them a share of 0. */
+  long countUnsampledBrokers(List<Integer> brokerIds) {
+    return brokerIds.stream().filter(id -> !sharesByBrokerId.containsKey(id)).count();
   }
 
   double findMinShare(List<Integer> brokerIds) {
