@@ -116,6 +116,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Workloads that nothing was tuned for](wide-workloads.md)
 - [Measuring against Kafka and Pulsar](peer-comparison.md)
 - [Where the time goes on many hosts](time-at-scale.md)
+- [Release 0.4 on separate hosts](hosts-0.4.md)
 - [Runs of the teams workload on many hosts](scale-out-runs.md)
 - [1,000 brokers with release 0.1](scale-release-0.1.md)
 - [What broke at 1,000 brokers](scale.md)
