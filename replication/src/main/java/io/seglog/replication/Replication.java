@@ -125,11 +125,6 @@ public final class Replication {
     return leaders.listRangeLoads();
   }
 
-  /** Returns whether {@link #rollRange} would now refuse every range. */
-  public boolean refusesMoves() {
-    return leaders.refusesMoves();
-  }
-
   public List<RecentSeals.Entry> listRecentSeals() {
     return leaders.getRecentSeals().listEntries();
   }

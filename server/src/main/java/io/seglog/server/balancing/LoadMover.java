@@ -45,21 +45,11 @@ final class LoadMover {
   }
 
   void moveLoad(MoveLoadRequest request, Consumer<Result<MoveLoadResponse>> callback) {
-    // A plan visits every range, and all brokers that return from an outage keep asking for load.
-    broker.<Boolean>queryDataLoops(
-        (loop, done) -> done.accept(loop.replication().refusesMoves()),
-        refusals -> {
-          boolean keepsLoad = fragments.isMerging() || !refusals.contains(false);
-          if (mover.getAvailableMoveCount() == 0
-              || (keepsLoad && request.getChangeBytesPerSecond() > 0)) {
-            callback.accept(Result.ofValue(MoveLoadResponse.getDefaultInstance()));
-          } else {
-            startMoves(request, callback);
-          }
-        });
-  }
-
-  private void startMoves(MoveLoadRequest request, Consumer<Result<MoveLoadResponse>> callback) {
+    if (mover.getAvailableMoveCount() == 0
+        || (fragments.isMerging() && request.getChangeBytesPerSecond() > 0)) {
+      callback.accept(Result.ofValue(MoveLoadResponse.getDefaultInstance()));
+      return;
+    }
     listRangeLoads(
         broker,
         ranges -> {
