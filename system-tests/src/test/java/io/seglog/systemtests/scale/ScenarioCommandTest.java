@@ -57,7 +57,7 @@ class ScenarioCommandTest {
   /** Requires that no guarantee is violated and that each plot exists, and returns the report. */
   private String runScenarios(List<String> names, String... options) {
     var arguments = new ArrayList<>(names);
-arguments.addAll(List.of(options));
+    arguments.addAll(List.of(options));
     arguments.addAll(List.of(SMALL_RUN_OPTIONS.split(" ")));
     arguments.add(outputDirectory.toString());
     var output = new ByteArrayOutputStream();
