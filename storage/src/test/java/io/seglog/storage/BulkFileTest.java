@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.Disk.OpenOption;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.runtime.simulated.UnsyncedDataPolicy;
+import io.seglog.storage.context.StoreLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +60,34 @@ final class BulkFileTest {
     // The catalog has no entry for the last complete file.
     assertThat(fixture.getMetric("written_bytes")).isLessThan(5L * FILE_BYTES);
     assertContents(8 * ROUNDS_PER_FILE, hasSmallBatches);
+  }
+
+  @Test
+  void keepsLargeBulkFilesAtTheirRegularSizeInSmallStore() {
+    fixture.closeStore();
+    fixture.settings =
+        fixture
+            .settings
+            .withValue(StorageSettings.CACHE_BYTES, 64 * FILE_BYTES)
+            .withValue(StorageSettings.FILE_BYTES, 16 * FILE_BYTES)
+            .withValue(StorageSettings.RESERVED_BYTES, 64 * FILE_BYTES);
+    fixture.openStore();
+
+    appendRounds(9 * ROUNDS_PER_FILE, false);
+    fixture.simulator.runFor(Duration.ofMinutes(1));
+
+    // The 36 MiB would fill one file that has grown to the size of a pack file.
+    assertThat(fixture.getMetric("bulk_files")).isEqualTo(2);
+    assertThat(fixture.getMetric("cleaner_passes")).isZero();
+    assertContents(9 * ROUNDS_PER_FILE, false);
+  }
+
+  @ParameterizedTest(name = "fileCount={0}")
+  @CsvSource({"0, 16", "128, 64", "1024, 512", "1000000, 2047"})
+  void raisesGrowthLimitWithFileCount(int fileCount, int expectedMib) {
+    StoreLimits limits = StorageSettings.deriveLimits(Settings.DEFAULTS, 1);
+
+    assertThat(limits.getGrowthLimitBytes(fileCount) >> 20).isEqualTo(expectedMib);
   }
 
   @Test

@@ -23,6 +23,8 @@ public record StoreLimits(
   public static final long TICK_NANOS = 1_000_000_000 / TICKS_PER_SECOND;
 
   private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int FILES_PER_GROWTH_UNIT = 128;
+  private static final int MIN_GROWTH_LIMIT_BYTES = 16 << 20;
 
   /**
    * Returns how many regular log files a log file of {@code sizeBytes} counts as. One with large
@@ -30,6 +32,18 @@ public record StoreLimits(
    */
   public int countUnits(long sizeBytes) {
     return Math.clamp(sizeBytes / fileBytes, 1, sortedFileCount);
+  }
+
+  /**
+   * Returns the size from which a log file of large chunks starts no further unit. Growth limits
+   * the file count of a large store. A small one keeps regular files, which expire and are
+   * overwritten sooner. journal/bulk-appends.md has the measurements.
+   */
+  public int getGrowthLimitBytes(int fileCount) {
+    return Math.clamp(
+        (long) fileCount * fileBytes / FILES_PER_GROWTH_UNIT,
+        MIN_GROWTH_LIMIT_BYTES,
+        Integer.MAX_VALUE);
   }
 
   /** Returns the size of a span, which bounds the scan of a timestamp search. */
