@@ -33,7 +33,14 @@ final class RangeMover {
   /** After this long in the queue, a move's destination may no longer have the capacity. */
   private static final long MAX_QUEUED_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-  record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {}
+  /** Ranges whose write rates are within this power of two move in the order of their shards. */
+  private static final int RATE_CLASS_BITS = 2;
+
+  record Move(RangeId rangeId, RollTarget target, long bytesPerSecond) {
+    private int classifyRate() {
+      return (Long.SIZE - Long.numberOfLeadingZeros(bytesPerSecond)) / RATE_CLASS_BITS;
+    }
+  }
 
   /** {@code budgeted} is set if the move has consumed its roll already. */
   private record QueuedMove(Move move, boolean budgeted, long queuedNanos) {}
@@ -42,6 +49,10 @@ final class RangeMover {
   private final Clock clock;
   private final RollBudget budget;
   private final LongAdder rollCount;
+
+  /** The moves of one shard and step share their Raft rounds, which are most of a move's cost. */
+  private final Comparator<Move> moveOrder;
+
   private final Map<RangeId, QueuedMove> queuedMoves = new LinkedHashMap<>();
   private final SequencedMap<RangeId, Long> startNanosByRange = new LinkedHashMap<>();
   private boolean running;
@@ -51,6 +62,10 @@ final class RangeMover {
     Environment environment = broker.controlLoop().environment();
     clock = environment.clock();
     budget = new RollBudget(clock, () -> broker.controlLoop().membership().getLocalMember().load());
+    moveOrder =
+        Comparator.comparingInt(Move::classifyRate)
+            .reversed()
+            .thenComparing(Move::rangeId, RangeId.createShardOrder(0));
     rollCount =
         environment
             .metrics()
@@ -125,7 +140,7 @@ final class RangeMover {
     List<QueuedMove> hottestMoves =
         queuedMoves.values().stream()
             .filter(queued -> queued.budgeted() || mayGather)
-            .sorted(Comparator.comparingLong(queued -> -queued.move().bytesPerSecond()))
+            .sorted(Comparator.comparing(QueuedMove::move, moveOrder))
             .limit(Math.clamp(MAX_TRANSITION_COUNT - transitionCount, 1, maxMoveCount))
             .toList();
     for (QueuedMove queued : hottestMoves) {
