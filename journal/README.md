@@ -28,6 +28,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Threads: loops that share nothing](event-loops.md)
 - [The cost of a record on a broker, and the tail latency at 30,000 records/s](loop-cost.md)
 - [Where a broker's CPU time goes, and what lowered it](cpu-per-record.md)
+- [What the slow runs of `teams` wait for](tail-latency-causes.md)
 - [What limits a large broker](large-brokers.md)
 
 ## Storage

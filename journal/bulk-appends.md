@@ -36,7 +36,24 @@ On tmpfs the same load reaches 1.69 million records/s, so the CPU is no limit.
 | One broker of a saturated run on the busy host | Its loop ran for 0.17 of the time, and its commits for two thirds. It wrote 1.005 bytes per byte, and recycled 9 of about 19 files. |
 | That run's six brokers | They held 21 GB, and carried 1.0 to 1.3 million records/s for 14 s, and then 0.3 to 0.4 million. |
 
-So the rate follows the share of new blocks. A guess for the loss against 0.3 is that bulk files are four times as large, expire later and so cover more blocks. The [review](#review) could not confirm it.
+So the rate follows the share of new blocks. A guess for the loss against 0.3 is that bulk files are four times as large, expire later and so cover more blocks. The [review](#review) could not confirm it on a busy host.
+
+### Files that grow only in a large store
+
+An idle host confirmed that guess. Six brokers ran saturated `few-topics` with Kafka's client for 40 s, in three alternating runs. `storage.reserved.bytes=192MiB` stopped the growth there. Each run followed two runs of `teams`, which had written less before the second row.
+
+| Bulk files | Million records in 40 s | Peak disk use of three brokers at 60 MB/s, in GiB, on the busy host |
+|---|---|---|
+| Grow to 256 MiB | 23.1, 21.7, 21.9 | 3.0, 3.8, 3.0 |
+| **Stay at 64 MiB** | 25.5, 25.4, 24.1 | 2.3, 2.3, 2.3 |
+
+That is 12% more. The last column was measured with the new rule, under which a file gains one unit per 128 files of its store. A store thus has at most about 1,000 files before they reach their full size.
+The disk use of the saturated runs, sampled every 10 s, was 11 to 16 GB in both rows, so the mechanism is shown only at the fixed rate.
+
+The cost: [zeros](load-pacing.md#zeros-ahead-of-the-log) precede small frames only in a file's first unit, and a small store now has only first units. Single batches of 15 KB took 1.17 to 1.20 written bytes per stored byte instead of 1.07 to 1.11.
+`dev/bulk-benchmark` has 1.02 either way.
+
+**A wrong guess:** that holes were punched in bulk files just before they expired, which would prevent their reuse. No byte was punched at the fixed rate, even with segments of 17 s.
 
 ## Low space
 
@@ -64,6 +81,10 @@ The last two rows depend on the time and on the number of requests, not on the b
 With 8 producers on three brokers of the busy host, 55% of the loops' samples are in the kernel, and 30% in two functions that wake or switch threads. Kafka's protocol takes 15%.
 Two thirds of the group commits took 0.25 to 0.5 ms, with three replicas on one device, and an append needs two of them in parallel. So the disk alone uses most of the target of 0.45 ms.
 Not built: a synced write on the loop itself, which saves two of about eight wake-ups, but stops the loop's heartbeats while a disk hangs.
+
+With 8 producers the commits follow each other without a pause, so an append waits for half of the running one and then for its own. One producer needs 0.58 ms, of which the synced write takes 0.20.
+By calculation 8 producers then need 0.68 ms, which is 11,800 records/s, even if the three brokers did not share a device that serves one request at a time. **15,500 needs overlapping commits or fewer wake-ups.**
+A second write in flight [was slower](storage-stalls.md#rejected) on this device. A second profile, at 6,800 records/s, had 20% of the samples in thread switches, 13% in wake-ups, and no Java method above 1%.
 
 ## Producers with tens of thousands of partitions
 

@@ -73,6 +73,9 @@ The prefetch had gained 5 to 12% of that stage on the Xeon host, and [was reject
 Half of 0.3's CPU time at 60,000 records/s needs a third less than today. The per-batch stages of the loop are 23%, so super-batches and flat range state cannot reach it even if they cost nothing. **They are not built.**
 The log's copy, which a super-batch would save, is 1 to 3%. The rounds' 50% and sorting's 15% are kernel time, hand-offs and memory bandwidth, and the only lever found for the first is a longer round.
 
+A later profile at 60,000 records/s, with 29 µs per record, found no other lever. Sends and receives had 18%, waiting and waking 7%, the log's `pwrite` 6.5%, and the control loop 5.5%.
+The only Java method above 2% was the first access to each batch that sorting copies, with 4%, whose prefetch has failed twice. Answering producers every second round would save at most 7% by calculation, for 0.75 ms more in each latency, and was not built.
+
 ## Wrong guesses
 
 - That a lightly loaded broker is cheap. One at 250 records/s used as much CPU time as one at 1,700, because the bound on unanswered batches turned its rounds off. The first change of the rounds missed that, since it was measured only at 1,700.
