@@ -29,12 +29,17 @@ record TopicDescriber(
     AdapterContext context,
     TopicDirectory directory,
     TopicCreator creator,
+    RecoveryRequester recoveries,
     ReplicaLister replicas) {
   private static final long FAILOVER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
-  TopicDescriber(AdapterContext context, TopicDirectory directory, TopicCreator creator) {
-    this(context, directory, creator, new ReplicaLister(context.getMembership()));
+  TopicDescriber(
+      AdapterContext context,
+      TopicDirectory directory,
+      TopicCreator creator,
+      RecoveryRequester recoveries) {
+    this(context, directory, creator, recoveries, new ReplicaLister(context.getMembership()));
   }
 
   /** Reports never inline. */
@@ -79,6 +84,9 @@ record TopicDescriber(
     directory.lookUpTopic(
         topic,
         result -> {
+          if (result.isSuccess()) {
+            recoveries.requestRecoveries(result.getValue());
+          }
           if (result.isSuccess()
               && deadlineNanos - context.getNanoTime() > 0
               && result.getValue().getRoutesList().stream().anyMatch(this::isInFailover)) {

@@ -53,7 +53,7 @@ final class LoadedCluster {
 
   /** One range, and what its producer and its consumer have seen. */
   final class TrackedRange {
-    private final String topicName;
+    final String topicName;
     private final int index;
     private final ProducerCore producer;
     private long sentCount;
