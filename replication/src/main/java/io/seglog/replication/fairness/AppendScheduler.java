@@ -215,12 +215,15 @@ public final class AppendScheduler {
     if (window == null) {
       if (isCongested && sharing.isShared()) {
         pauseCounts.removeIdleSeries();
-        window = new WindowController(clock, sharing.getThroughput(), maxWindowCost);
+        window =
+            new WindowController(
+                clock, sharing.getThroughput(), sharing.getSharedTarget(), maxWindowCost);
         lastWaitNanos = nowNanos;
       }
     } else if (!sharing.isShared() || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {
       endLimits(nowNanos);
     }
+    sharing.getSharedTarget().onTick(window == null ? 0 : window.getOwnTargetNanos());
     accountsByTenant.values().removeIf(Account::isIdle);
     return window != null;
   }

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class SharingDetector {
   private static final long FOLLOWER_FLAG_LIFETIME_NANOS = SECONDS.toNanos(2);
 
+  /** The bits above the flags hold the loop's target in microseconds. */
+  private static final int TARGET_SHIFT = 2;
+
+  private final SharedTarget sharedTarget = new SharedTarget();
   private final Clock clock;
   private final BrokerTenants brokerTenants;
   private final LedTenants ledTenants = new LedTenants();
@@ -40,14 +44,19 @@ public final class SharingDetector {
     return report;
   }
 
-  /** Returns the flags for this loop's leaders. */
+  /** Returns the flags for this loop's leaders, with its latency target. */
   public int getBrokerFlags() {
-    return brokerTenants.getFlags(clock.getNanoTime());
+    return brokerTenants.getFlags(clock.getNanoTime())
+        | (sharedTarget.getOwnTargetMicros() << TARGET_SHIFT);
   }
 
   /** Records appends that this broker stores as their leader or follower. */
   public void recordReceivedBytes(long sizeBytes) {
     getThroughput().addBytes(sizeBytes);
+  }
+
+  SharedTarget getSharedTarget() {
+    return sharedTarget;
   }
 
   ThroughputMeter getThroughput() {
@@ -60,6 +69,7 @@ public final class SharingDetector {
 
   public void recordFollowerFlags(int flags) {
     followerFlags |= flags;
+    sharedTarget.recordFollowerTarget(flags >>> TARGET_SHIFT);
   }
 
   /**

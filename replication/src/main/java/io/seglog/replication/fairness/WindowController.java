@@ -38,6 +38,7 @@ final class WindowController {
 
   private final Clock clock;
   private final ThroughputMeter throughput;
+  private final SharedTarget sharedTarget;
   private final long maxWindowCost;
   private final LatencyTarget target = new LatencyTarget();
   private long windowCost = MIN_WINDOW_COST;
@@ -57,9 +58,11 @@ final class WindowController {
   /** The intervals of this period with a waiting sender or a long latency, less the other ones. */
   private int queueBalance;
 
-  WindowController(Clock clock, ThroughputMeter throughput, long maxWindowCost) {
+  WindowController(
+      Clock clock, ThroughputMeter throughput, SharedTarget sharedTarget, long maxWindowCost) {
     this.clock = clock;
     this.throughput = throughput;
+    this.sharedTarget = sharedTarget;
     this.maxWindowCost = Math.max(MIN_WINDOW_COST, maxWindowCost);
     intervalStartNanos = clock.getNanoTime();
     intervalStartBytes = throughput.getTotalBytes();
@@ -71,6 +74,10 @@ final class WindowController {
   }
 
   long getTargetNanos() {
+    return sharedTarget.computeMeanNanos(getOwnTargetNanos());
+  }
+
+  long getOwnTargetNanos() {
     return target.computeTargetNanos(throughput.getMinCapacity());
   }
 
@@ -120,9 +127,7 @@ final class WindowController {
     // A window that delays nobody has not been tested, so it grows only by the additive term.
     double maxFactor = hasWaitedInInterval ? MAX_FACTOR : 1;
     double targetRatio = (double) getTargetNanos() / (double) interval.latencyNanos();
-    // It grows faster than it shrinks, so that latencies which vary by themselves do not close it.
-    double factor =
-        Math.clamp(Math.max(targetRatio, Math.sqrt(targetRatio)), MIN_FACTOR, maxFactor);
+    double factor = Math.clamp(Math.sqrt(targetRatio), MIN_FACTOR, maxFactor);
     // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
     long minCost = interval.rate() < throughput.getMinCapacity() ? windowCost : MIN_WINDOW_COST;
     windowCost =
