@@ -58,7 +58,15 @@ The change deleted `number_is_minimum`, `precedes_gap`, `max_begun_number` and t
 | The model of version 1, with reads, seals and late additions | 1.6 million states without a violation; each of its 8 mutations has one |
 | `RandomTransactionTest` | 80 runs, half with splits, and 100 with three epochs per producer id, so that the stored producer id changes constantly |
 | `bin/fault-suite --clients transactions --brokers 6`, 27 rounds of all 17 faults | 3,705 commits, 2,522 aborts, no violation. An earlier run ended in round 5, because the launcher restarted a broker that was still exiting. |
-| librdkafka's tests 0098, 0103 and 0129 | All pass |
+| librdkafka's tests 0098, 0103 and 0129 | All pass. Its test runner aborts in `free` at its own exit, after it has reported that. |
+
+The speed of version 1 is unchanged within about 10%, and no idle host has measured it. Two clusters and librdkafka 2.0.2 shared three cores at a load average above 100, and single transactions alternated between them.
+Separate clusters in turn showed nothing, because the rate fell from 47 to 14 transactions a second as the host's load rose.
+
+| Transaction over 4 partitions | p50 with `BEGIN`, ms | p50 without, ms |
+|---|---|---|
+| 4 records of 100 bytes | 76, 71, 72 | 81, 79, 71 |
+| 400 records of 10,000 bytes | 99, 98, 97 | 102, 105, 92 |
 
 Four mutations survived at first. One test sent the outcome notice that it was meant to lose, and three rules had gained a second guard or another symptom.
 
