@@ -68,6 +68,9 @@ Separate clusters in turn showed nothing, because the rate fell from 47 to 14 tr
 | 4 records of 100 bytes | 76, 71, 72 | 81, 79, 71 |
 | 400 records of 10,000 bytes | 99, 98, 97 | 102, 105, 92 |
 
+A later review found that a number outlived a transaction that had added the range without writing it. A batch without an addition then got that number and its outcome, even 20 s later, so an aborted record was visible.
+No tested client omits the addition. Such a number now expires after 1 s. Only a read per transaction and range would close that window, and a notice would shorten it for one more message per transaction and leader.
+
 Four mutations survived at first. One test sent the outcome notice that it was meant to lose, and three rules had gained a second guard or another symptom.
 
 ## Measurements

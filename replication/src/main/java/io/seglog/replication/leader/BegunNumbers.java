@@ -6,6 +6,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TransactionKey;
+import io.seglog.replication.peer.Ticker;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class BegunNumbers {
   private static final int MAX_ENTRY_COUNT = 4096;
+  private static final int UNUSED_NUMBER_TIMEOUT_TICKS = Ticker.TICKS_PER_SECOND;
 
   private static final class Entry {
     final short epoch;
     long number;
+    long updateTick;
     boolean isRead;
     @Nullable Failure refusal;
 
@@ -76,6 +79,7 @@ final class BegunNumbers {
                 entry.refusal = result.getFailure();
               }
               entry.isRead = true;
+              entry.updateTick = context.getTick();
               callback.run();
             });
   }
@@ -84,7 +88,19 @@ final class BegunNumbers {
     Entry entry = findEntry(transaction.getProducerId(), epoch);
     if (entry != null) {
       entry.number = Math.max(entry.number, transaction.getNumber());
+      entry.updateTick = context.getTick();
     }
+  }
+
+  /**
+   * Removes the entry of {@code batch} if it is too old to open a transaction, and returns whether
+   * it did. A range gets no notice of the end of a transaction that has not written it.
+   */
+  boolean removeExpiredEntry(BatchView batch) {
+    Entry entry = findEntry(batch.getProducerId(), batch.getProducerEpoch());
+    return entry != null
+        && context.getTick() - entry.updateTick > UNUSED_NUMBER_TIMEOUT_TICKS
+        && entriesByProducer.remove(batch.getProducerId(), entry);
   }
 
   /** A refusal holds only for the batch that has caused the read, so it must end with that one. */

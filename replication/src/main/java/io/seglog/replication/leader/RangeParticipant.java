@@ -211,6 +211,11 @@ final class RangeParticipant {
         openByProducer.get(
             TransactionNumbers.computeProducerId(
                 TransactionNumbers.getHash(producerId), number.getValue()));
+    if ((open == null || open.getTransaction().getNumber() != number.getValue())
+        && options.transactionMode() == TransactionMode.VERSION_1
+        && begunNumbers.removeExpiredEntry(batch)) {
+      return deferBatch(batch, options);
+    }
     if (open == null || open.getTransaction().getNumber() >= number.getValue()) {
       return false;
     }

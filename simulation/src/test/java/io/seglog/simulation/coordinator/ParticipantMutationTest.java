@@ -90,6 +90,11 @@ final class ParticipantMutationTest {
             "entriesByProducer.computeIfAbsent(transaction.getProducerId(), _ -> new Entry(epoch));"
                 + " entry.isRead = true;"),
         createMutation(
+            NUMBERS + "refusesBatchAfterTransactionThatAddedRangeWithoutWritingIt",
+            "leader/RangeParticipant",
+            "begunNumbers.removeExpiredEntry(batch)",
+            "false"),
+        createMutation(
             NUMBERS + "isolatedLeaderAnswersNoAddition",
             "leader/ParticipantService",
             "result.flatMap(_ -> Result.DONE)",

@@ -110,6 +110,32 @@ final class Version1NumberTest {
   }
 
   @Test
+  void refusesBatchAfterTransactionThatAddedRangeWithoutWritingIt() {
+    for (boolean commits : List.of(true, false)) {
+      commitValue("committed");
+      assertThat(producer.addPartition(TOPIC)).isEqualTo(NONE);
+      assertThat(producer.endTransaction(commits)).isEqualTo(NONE);
+      cluster.shards.runSeconds(2);
+
+      assertThat(producer.produceValue(TOPIC, "not added")).isEqualTo(INVALID_TXN_STATE);
+    }
+
+    probe.verifyCommittedValues(List.of("committed", "committed"));
+  }
+
+  @Test
+  void admitsFirstBatchLongAfterItsAddition() {
+    commitValue("first");
+    assertThat(producer.addPartition(TOPIC)).isEqualTo(NONE);
+    cluster.shards.runSeconds(2);
+
+    assertThat(producer.produceValue(TOPIC, "second")).isEqualTo(NONE);
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    probe.verifyCommittedValues(List.of("first", "second"));
+  }
+
+  @Test
   void admitsRangeBeyondThoseThatTheRegisterLists() {
     assertThat(producer.addGroup()).isEqualTo(NONE);
     cluster.changeRecord(
