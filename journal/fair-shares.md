@@ -120,3 +120,61 @@ limits, and shares by principal on real brokers, were not run.
 | Broker cores | 4.7; 5.0; 4.2 | 4.7; 4.6; 4.2 | 6.1; 5.5; 5.4 |
 
 The limits slowed the cold start in two runs, and had ended before the next phase in all. The default stays on. The CPU cost of at most 3% is within the spread of these runs, so they do not show it.
+
+## A target from the fixed latency
+
+The section above leaves a dominant team harmed for nobody's gain. Fixed windows, alternating every 2 s within one run on brokers of one core and a loaded host, showed that the throughput has no knee:
+
+| Window, KiB | Tiny records: light p50, ms | Flood, 1,000 records/s | Large records: light p99, ms | Flood, records/s |
+|---|---|---|---|---|
+| 96 | 5; 4; 3 | 123; 167; 202 | 11; 17; 9 | 1,521; 1,679; 2,169 |
+| 256 | 7; 4; 5 | 174; 273; 284 | 19; 76; 21 | 2,932; 2,381; 3,062 |
+| 768 | 13; 9; 11 | 378; 435; 464 | 81; 78; 49 | 3,445; 3,901; 4,803 |
+| 8,192 | 29; 23; 19 | 850; 983; 906 | Not comparable | |
+
+With a fixed latency `a` and a latency `L`, a window reaches `1 - a / L` of the capacity. The old target, 1.5 times the latency at a quarter of the window, gives 44% in that model. The measured values were 31 to 47%.
+
+Priorities in links and logs were considered again, and not built. A light append would still wait for the current commit and the current iteration of three loops, and the flood's efficiency comes from their size.
+A quantum of work per iteration has the same trade-off as the window, and does not bound the queue of a disk.
+
+| Step | Evidence | Outcome |
+|---|---|---|
+| The target is `6 a`, with `a` from the loop's own rate in and outside a probe | Simulated | Failed, as the growing target had. One leader took the others' bandwidth, saw its rate rise, and raised its target to 37 ms: light p99 32 ms. |
+| The rate is the whole broker's, and its peak precedes the limits (3612a84c) | With syncs of up to 4, 20 and 60 ms, a simulated flood kept 71, 48 and 44% | 68, 84 and 79%. The usual latency is removed. |
+| The capacity is 3/4 of the peak instead of 2/3 | 79, 87 and 81% | Rejected: light p99 29 to 39 ms beside many ranges |
+| No shrinking below that capacity (3612a84c) | Simulated syncs that slow from 8 to 30 ms: 52 MB in the next 3 s | 64 MB. It costs up to 4 s of protection when a disk really slows down. |
+| Probes take at most a sixteenth of the time (3612a84c) | Three intervals at a latency of 200 ms filled most of each period | By calculation and a unit test only |
+| Any tenant under a sixteenth of the busiest starts the limits (3612a84c) | Three equal floods, simulated: light p99 572 ms | 22 ms. But 100 tenants with Zipf rates on cold brokers had a p99 of 766 and 243 ms, against 59 and 94 without limits. |
+| Several floods must send nine tenths of all (4804286d) | That run | Zipf rates are not limited, in a unit test. |
+| The window grows with the ratio of the latencies, not its root (4804286d) | 70, 83 and 80% against 68, 84 and 79% | No gain; removed in 506f3933 |
+| Leaders average their targets (506f3933) | A log of windows: after one interval of 2 ms, a leader had a target of 7 ms beside two of 45, and the smallest window for 4 s | See below. |
+
+Three skewed teams at 70,000 records/s for 20 s, on three cold brokers that shared four cores of a host with a load average of 50 to 130. The first three rows alternated irregularly, and the last ran after them.
+
+| Build | Highest p50 of a second, ms | p99, ms |
+|---|---|---|
+| No limits | 79; 142; 125 | 138; 200; 194 |
+| bc277bb8 | 2,081; 2,359; 1,974 | 2,490; 2,933; 3,998 |
+| 4804286d | 136; 1,073; 276; 122; 136 | 203; 3,228; 2,130; 643; 963 |
+| 506f3933 | 88; 163; 146; 118 | 166; 332; 440; 594 |
+
+## What the slowest light appends wait for
+
+A temporary patch of 4804286d logged each write and loop iteration over 5 ms, each safepoint, and each light append that spent over 20 ms in its leader. Such an append counts for the event on any broker
+that overlapped most of it, if that was at least 40%, and otherwise for the queue. The sums are of three runs of 8 s on an idle host, of which every fifth append was classified.
+
+| Flood | Limits | Queue | A write | A loop iteration | Collector |
+|---|---|---|---|---|---|
+| Large records | Off | 10,125 | 925 | 220 | 5 |
+| | On | 1,725 | 7,365 | 55 | 5 |
+| Tiny records | Off | 5,640 | 1,945 | 8,945 | 0 |
+| | On | 100 | 25 | 955 | 15 |
+| 300 producers | Off | 1,750 | 205 | 95 | 0 |
+| | On | 235 | 9,600 | 65 | 0 |
+
+Without limits, the 300 producers' light appends waited mostly in the socket, which this does not count. The collector was a wrong guess, although its pauses reached 28 ms. With limits, the slow writes
+took 9 to 25 ms in the median, on one disk that all three brokers saturated. Windows stayed at megabytes for seconds while the target was 7 ms, probably because the disk's first burst had set the peak rate.
+
+The model overestimates a flood of tiny batches, which kept 41 to 56% at a target of about 10 ms. Its work per batch probably falls with the size of a commit, which was 150 to 180 KB against 1 to 3 MB without limits.
+
+That build had a light p99 of 116, 77 and 395 ms beside large records, 103, 35 and 130 beside tiny ones, and 58, 91 and 144 beside 300 producers, of whose appends 295, 4,022 and 7,304 timed out.
