@@ -24,7 +24,7 @@ Presizing Kafka's collection was the study's first step, at 0.76 ms. Only Descri
 
 Two designs for the snapshot were rejected on paper. Dropping the old state and pausing the replica needs no second state in the heap, but stale listings and backups would read an empty shard.
 Installing from the worker's callback is unsafe: a new leader may have appended acknowledged entries meanwhile. So the follower ignores the last chunk until the state is ready, and installs it
-when the leader repeats that chunk. A start and the child of a split still decode on the loop.
+when the leader repeats that chunk. A start still decodes on the loop.
 
 Usage sums needed no change. A chain keeps its total, so a broker's measurement visits its own ranges in slices, and does not depend on the cluster's size. The broker that measures quotas
 still merges one answer per group of 64. Segment ages already had a jitter. Gray-failure probes use a fixed number of peers, and policy distribution is a tree, whose parent search is now binary.

@@ -67,3 +67,16 @@ Lower tolerances did not help. With 48 simulated brokers at 20 records/s each, f
 
 On 6 brokers with `main` at 30,000 records/s, the busiest leader had 1.16 times the mean in the first 3 s, and 1.03 to 1.07 in the next
 four 3 s samples. That was one run, on a busy host that then stalled.
+
+## A new broker without appends
+
+At 1,000 brokers, every new broker had an append after 12.6 s, and yet the least loaded had none from 25 to 30 s. That run kept no figure per broker, so the cause is inferred.
+
+| Guess | Check | Result |
+|---|---|---|
+| At 25 records/s, the peers' median or the tolerances leave nothing to ask for | 8 brokers join 150 simulated ones; 6 join 12 real ones | Wrong. The least loaded had 0.65 and 0.69 of the mean after 30 s. |
+| It was degraded | One of two new real brokers ran for a quarter of the time, for 13 s | It had 0.64 of the mean at 15 s, was degraded, and had none from 25 s on. The other had 0.7. |
+| It missed a sample, which the scenario counts as 0 | Reading | Possible |
+
+That cluster had 321 degradations in 12 minutes, so one of 50 new brokers is degraded between its 10th and 25th second in about 3 of 10 runs, even if new brokers are no slower than others. The hold was not shortened: a return
+needs three normal measurements, 4 s apart, which leaves too little of the 30 s. `bin/scenario growth` now counts the degraded new brokers, and those without a sample.

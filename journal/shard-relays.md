@@ -92,3 +92,40 @@ By reading only:
 - Waiting operations count toward `metadata.queue.bytes`. An abandoned call to a silent relay keeps its request for up to 60 s, outside that limit.
 - A split gives a moved operation a new 30 s. A waiting lookup still judges the parent's backlog, so it can be refused while the child is busy.
 - If both relays of a group answer pings and reach no voter, the group does not call the shard itself.
+
+## Faults on real processes: a deadlock after a split
+
+Twelve small brokers on five cores ran with `metadata.relay.min.brokers=1`. `bin/scenario steady` wrote and read the first record of 52,000 or 78,000 ranges, which made the shards split, while a script killed and restarted
+shard leaders and relays, or paused them for up to 6 s. In ten such runs, no operation failed, and no record or history was wrong.
+
+One run stalled some appends for 15 s, from the second of a split. My first guesses were the 10 s that an append waits for a busy shard, and a broker's return from its pause; the counter of expired waits was 0.
+A trace of late operations then showed, in three further runs, lookups that waited for 19 to 26 s at the brokers of one data center, while their shard was answering others.
+
+A broker had sent a lookup to the parent's relay. That relay passed it to the child's relay, which was the origin. The origin keeps one lookup per topic in flight, so the copy waited for the original. Both counted as
+a backlog, and every other operation in their requests waited too. The rule against cycles did not apply, because the origin served as a relay of the child, and had called one of the parent.
+
+| Option | Result |
+|---|---|
+| The relay calls the child itself for a moved operation | Not built. A coalesced lookup does not know that it is relayed, and the relay's own lookup can close the same cycle. |
+| **A broker sends its relayed requests again when it learns of the split** | Chosen. It cannot relay for the child before that. `RelayedSplitTest` has a longest lookup of 2 s without it, and under 250 ms with it. |
+
+The three runs with the fix had no append above 1.5 s after their first records.
+
+## The cost of a connection
+
+A CPU profile of the new leader in `bin/scenario stampede --brokers 9 --clients 3000`, less that of three other brokers, in µs per client. It is one run per protocol, on small nodes.
+
+| | Native | Kafka |
+|---|---|---|
+| Writes to the socket | 36 | 34 |
+| Accepting | 27 | 21 |
+| Young collections | 24 | 34 |
+| The compiler, once per process | 17 | 60 |
+| ApiVersions | | 28 |
+| Handlers, and the rest | 61 | 116 |
+| In all | 165 | 293 |
+
+Only the ApiVersions response was wasted work, and it is now encoded once per version. On one small node, 8,000 connections with that request alone took 112, 103 and 120 µs each before, and 88, 92 and 78 µs after,
+in alternating runs with equal responses. The stampede was not measured again. Inheriting the socket options from the listener would save 5 µs, and was not built.
+
+Writes and accepts alone are 0.6 s of CPU time for 10,000 clients, which is 2.5 s on a quarter of a core, after 0.9 s of failover. So no trimming meets 3 s on the hosts of the run with 1,000 brokers.

@@ -42,12 +42,40 @@ CPU time in ms of one voter, three warm repetitions on a shared host. Capturing,
 | 9,750 ranges of 100 segments, 50 MB | 11.9 MB | 2 to 3 | 19 to 23 | 59 to 64 | 92 to 104 |
 
 The write of the snapshot, an election and a commit follow. The bound on bytes was 48 MiB at first; the last row left too little of the 250 ms that a planned change may stall an append, so it is 32 MiB.
-Handing the topics over in memory would save the decoding and half of the time. It needs chains that can change their storage table, and is not built.
+The capture and the decoding have since been [removed](#the-stall-at-twice-the-bound).
 
 On a host with 60 to 90 runnable threads for 32 cores, the 16 splits of a 100-broker expansion took 170 to 365 ms until the child had a leader, which misses the target. The longest append in those seconds took
-479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. A second run, with a load average of 106, had 187 to 485 ms and a longest append of 436 ms during the splits. Neither has been repeated on an idle machine.
-Manual splits there meet the target on 3 brokers and [miss it on 12](../docs/operating/shard-splits.md#what-clients-see), in three runs each. The runs on 12 were not profiled, and differ in three ways:
-their shards have twice the ranges and five voters, and the children can move.
+479 ms, and the longest in later seconds without a split or a joining broker 432 ms, so that run cannot separate the split from the host. A second run, with a load average of 106, had 187 to 485 ms and a longest append of 436 ms during the splits.
+
+## The stall at twice the bound
+
+On an idle machine, manual splits took 113 to 186 ms of an append on 3 brokers with 15,600 ranges per shard, and 272 to 391 ms on 12 with 31,200. I expected the decoding to explain that. The collector's log showed
+a second cause: these brokers have 128 MiB of heap with 65 to 75 MiB live, and six full collections fell within the four splits of one run. An append waits for a lookup in the child, and so for both.
+
+The worker now builds the child's state from the topics that the parent has released, encodes it without a further copy, and hands both to the new replica. The loop neither copies nor decodes.
+Ranges refer to their shard's storage table, so the worker copies each once. One traced split of 31,200 ranges, on a busy host:
+
+| Step | ms |
+|---|---|
+| The entry commits, and each voter applies it | 4 to 28 |
+| The loop releases the topics | 11 to 23 |
+| The worker builds; encodes | 6 to 21; 32 to 49 |
+| From the last voter's encoding, the snapshot's write and the election | 22 |
+| In all | 126 |
+
+Three alternating runs of `bin/scenario splits` on 12 brokers, on the idle machine:
+
+| | bc277bb8 | aef0b607 |
+|---|---|---|
+| Append p99, ms | 117, 150, 163 | 65, 113, 87 |
+| Longest append, ms | 465, 391, 291 | 395, 274, 252 |
+| Longest split command, ms | 196, 218, 176 | **409**, 240, 135 |
+| Longest full collection, ms | 220, 212, 267 | 252, 233, 211 |
+
+The p99 fell, but the longest appends of the two builds overlap, and **the target is still missed**. Each of the new build's five splits with an append above 250 ms had a full collection of 174 to 252 ms within 0.4 s;
+the worst had two. The two fastest splits, at 70 and 91 ms, had none. Appends of 286 and 317 ms also occurred before any split. So the rest belongs to the small node's serial collector, which this change does not touch.
+
+Within the bounds, the 48 automatic splits of three expansions to 100 brokers had no append above 100 ms.
 
 ## Independent check
 
