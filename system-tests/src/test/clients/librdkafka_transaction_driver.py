@@ -8,8 +8,17 @@ TIMEOUT_SECONDS = 20
 
 
 class Driver:
-    def __init__(self, bootstrap: str, transactional_id: str, transaction_timeout_millis: int) -> None:
+    def __init__(
+        self, bootstrap: str, security_directory: str, transactional_id: str, transaction_timeout_millis: int
+    ) -> None:
         self.config = {"bootstrap.servers": bootstrap, "log_level": 0, "reconnect.backoff.max.ms": 1000}
+        if security_directory:
+            self.config |= {
+                "security.protocol": "SSL",
+                "ssl.ca.location": f"{security_directory}/ca.pem",
+                "ssl.certificate.location": f"{security_directory}/admin.pem",
+                "ssl.key.location": f"{security_directory}/admin.pem",
+            }
         self.producer_config = self.config | {
             "transactional.id": transactional_id,
             "transaction.timeout.ms": transaction_timeout_millis,
@@ -74,7 +83,7 @@ class Driver:
         return " ".join(pairs)
 
 
-driver = Driver(sys.argv[1], sys.argv[2], int(sys.argv[3]))
+driver = Driver(sys.argv[1], sys.argv[2], sys.argv[3], int(sys.argv[4]))
 for line in sys.stdin:
     try:
         print("ok", driver.run_command(line.split()), flush=True)

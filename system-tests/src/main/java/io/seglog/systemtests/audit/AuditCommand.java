@@ -1,26 +1,22 @@
 package io.seglog.systemtests.audit;
 
 import io.seglog.cli.command.Converters;
-import io.seglog.cli.launcher.Ports;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.producer.ProducerConfig;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.record.Compression;
-import io.seglog.security.SecuritySettings;
 import io.seglog.systemtests.driver.Driver;
 import io.seglog.systemtests.fault.FaultCluster;
-import io.seglog.systemtests.fault.ProcessFaultType;
+import io.seglog.systemtests.fault.FaultOptions;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 
@@ -43,17 +39,7 @@ public final class AuditCommand implements Callable<Integer> {
       description = "Upper limit of records sent per second.")
   int recordsPerSecond = 30_000;
 
-  @Option(names = "--faults", split = ",", description = "Each entry is injected once.")
-  List<ProcessFaultType> faultTypes = new ArrayList<>(EnumSet.allOf(ProcessFaultType.class));
-
-  @Option(
-      names = "--base-port",
-      converter = Converters.Index.class,
-      description = "The brokers' first port; 0 finds free ones.")
-  int basePort;
-
-  @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Broker setting. Repeatable.")
-  Map<String, String> brokerSettings = new HashMap<>();
+  @Mixin FaultOptions faults = new FaultOptions();
 
   @Option(names = "--compression", description = "Codec of all producers.")
   Compression compression = Compression.NONE;
@@ -75,17 +61,12 @@ public final class AuditCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int firstPort =
-        basePort == 0 ? Ports.findFreeBasePort(FaultCluster.MAX_BROKER_COUNT) : basePort;
-    boolean relayed = faultTypes.stream().anyMatch(ProcessFaultType::needsRelay);
-    if (relayed && getSecurityDirectory() != null) {
-      throw new ParameterException(
-          new CommandLine(this),
-          "with security.dir, --faults must omit all partitions, because the relay"
-              + " cannot identify the sender of an encrypted connection");
+    try {
+      faults.validateOptions();
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(new CommandLine(this), e.getMessage(), e);
     }
-    try (FaultCluster cluster =
-        FaultCluster.create(BROKER_COUNT, firstPort, relayed, brokerSettings)) {
+    try (FaultCluster cluster = faults.createCluster(BROKER_COUNT)) {
       cluster.addRelays(BROKER_COUNT);
       cluster.startCluster();
       try {
@@ -121,9 +102,7 @@ public final class AuditCommand implements Callable<Integer> {
     var compactions = new CompactionWorkload(recorder, cluster.getAdmin());
     var trims = new TrimWorkload(recorder, cluster.getAdmin());
     try (var nativeDriver = AuditDrivers.createNativeDriver(cluster.createClientConfig());
-        var kafkaDriver =
-            AuditDrivers.createKafkaDriver(
-                cluster.readState().kafkaBootstrap(), getSecurityDirectory());
+        var kafkaDriver = AuditDrivers.createKafkaDriver(cluster.getKafkaEndpoint());
         var readers = new ClientThreads(recorder)) {
       try (var writers = new ClientThreads(recorder)) {
         for (Driver driver : List.of(nativeDriver, kafkaDriver)) {
@@ -142,7 +121,7 @@ public final class AuditCommand implements Callable<Integer> {
                 .createProducer(
                     ProducerConfig.DEFAULT.withDeliveryTimeout(AuditDrivers.REQUEST_TIMEOUT)));
         new FaultSchedule(cluster, recorder, seed)
-            .runFaults(faultTypes, idleBeforeFaults ? List.of(writers, readers) : List.of());
+            .runFaults(faults, idleBeforeFaults ? List.of(writers, readers) : List.of());
       }
       var endOffsets = new HashMap<TopicRange, Long>();
       LogWorkload.RANGES.forEach(range ->
@@ -160,10 +139,6 @@ public final class AuditCommand implements Callable<Integer> {
       logs.readAllRecords("kafka-final-reader", kafkaDriver, endOffsets);
       logs.readAllRecords(PromiseChecker.FINAL_READER, nativeDriver, endOffsets);
     }
-  }
-
-  private @Nullable String getSecurityDirectory() {
-    return brokerSettings.get(SecuritySettings.DIRECTORY.key());
   }
 
   private static Map<String, Long> countEvents(List<Event> events) {

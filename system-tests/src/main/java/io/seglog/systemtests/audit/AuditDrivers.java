@@ -3,10 +3,10 @@ package io.seglog.systemtests.audit;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.systemtests.driver.KafkaDriver;
 import io.seglog.systemtests.driver.NativeDriver;
+import io.seglog.systemtests.fault.KafkaEndpoint;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The client settings of the audit. Its readers are spread over the three data centers. */
 final class AuditDrivers {
@@ -20,13 +20,11 @@ final class AuditDrivers {
     return new NativeDriver(config.withTimeout(REQUEST_TIMEOUT).withDatacenter("dc0"));
   }
 
-  /** With a {@code securityDirectory}, the clients present its admin certificate. */
-  static KafkaDriver createKafkaDriver(String bootstrap, @Nullable String securityDirectory) {
-    return new KafkaDriver(bootstrap, role -> createProperties(role, securityDirectory));
+  static KafkaDriver createKafkaDriver(KafkaEndpoint endpoint) {
+    return endpoint.createDriver(AuditDrivers::createProperties);
   }
 
-  private static Map<String, Object> createProperties(
-      KafkaDriver.Role role, @Nullable String securityDirectory) {
+  private static Map<String, Object> createProperties(KafkaDriver.Role role) {
     var properties =
         new HashMap<String, Object>(
             switch (role) {
@@ -40,13 +38,6 @@ final class AuditDrivers {
             });
     properties.put("request.timeout.ms", (int) REQUEST_TIMEOUT.toMillis());
     properties.put("default.api.timeout.ms", 2 * (int) REQUEST_TIMEOUT.toMillis());
-    if (securityDirectory != null) {
-      properties.put("security.protocol", "SSL");
-      properties.put("ssl.truststore.type", "PEM");
-      properties.put("ssl.truststore.location", securityDirectory + "/ca.pem");
-      properties.put("ssl.keystore.type", "PEM");
-      properties.put("ssl.keystore.location", securityDirectory + "/admin.pem");
-    }
     return properties;
   }
 }

@@ -1,14 +1,19 @@
 package io.seglog.systemtests.audit;
 
+import io.seglog.cli.launcher.Polling;
 import io.seglog.client.admin.RangeDescription;
 import io.seglog.client.common.TopicRange;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.systemtests.TestCluster;
+import io.seglog.systemtests.fault.ConcurrentSplits;
 import io.seglog.systemtests.fault.FaultCluster;
+import io.seglog.systemtests.fault.FaultOptions;
 import io.seglog.systemtests.fault.ProcessFaultInjector;
 import io.seglog.systemtests.fault.ProcessFaultType;
 import java.io.IOException;
@@ -36,36 +41,48 @@ final class FaultSchedule {
 
   private final FaultCluster cluster;
   private final Recorder recorder;
+  private final long seed;
   private final Sampler sampler;
   private final ProcessFaultInjector injector;
 
   FaultSchedule(FaultCluster cluster, Recorder recorder, long seed) {
     this.cluster = cluster;
     this.recorder = recorder;
+    this.seed = seed;
     sampler = new Sampler(new SplittableRandom(seed));
     injector = new ProcessFaultInjector(cluster, sampler, () -> recorder.awaitProgress(_ -> true));
   }
 
   /** {@code idleClients} are suspended before each fault, and resume a second into it. */
-  void runFaults(List<ProcessFaultType> types, List<ClientThreads> idleClients)
+  void runFaults(FaultOptions faults, List<ClientThreads> idleClients)
       throws IOException, InterruptedException {
     awaitRecovery();
-    for (ProcessFaultType type : sampler.drawElements(types, types.size())) {
+    cluster.waitUntilHealthy();
+    var splits = new ConcurrentSplits(cluster.getAdmin(), faults.splitsPerFault, seed);
+    for (ProcessFaultType type :
+        sampler.drawElements(faults.faultTypes, faults.faultTypes.size())) {
       if (!idleClients.isEmpty()) {
         idleClients.forEach(threads -> threads.suspendSteps(IDLE_DURATION.plusSeconds(1)));
         Thread.sleep(IDLE_DURATION);
       }
       LOG.info("Fault {} starts at tick {}", type, recorder.drawTick());
+      splits.startSplits();
       switch (type) {
         case REPLACEMENT -> replaceBroker();
         case SHARD_QUORUM_LOSS -> failShard();
         default -> injector.runFault(type);
       }
       awaitRecovery();
+      var _ = Polling.waitUntil(TestCluster.TIMEOUT, () -> splits.findProblem().isEmpty());
+      splits
+          .findProblem()
+          .ifPresent(problem -> recorder.addFailure("splits", new AssertionError(problem)));
+      // Full replication before the next fault keeps the run within the promises' fault budget.
+      cluster.waitUntilHealthy();
     }
+    LOG.info("Requested {} splits", splits.getSplitCount());
   }
 
-  /** Full replication before the next fault keeps the run within the promises' fault budget. */
   private void awaitRecovery() throws InterruptedException {
     WriterMonitor writers = recorder.getWriters();
     for (int index = 0; index < MAX_RECOVERY_WINDOW_COUNT; index++) {
@@ -81,7 +98,6 @@ final class FaultSchedule {
       recorder.addEvent(livelock);
     }
     recorder.awaitProgress(_ -> true);
-    cluster.waitUntilHealthy();
   }
 
   private void replaceBroker() throws IOException, InterruptedException {
@@ -104,21 +120,21 @@ final class FaultSchedule {
   }
 
   private void failShard() throws InterruptedException {
-    var shardIdsByTopic = new HashMap<String, Integer>();
-    LogWorkload.TOPICS.forEach(topic ->
-        shardIdsByTopic.put(topic, cluster.getAdmin().lookupTopic(topic).join().getShardId()));
     List<Integer> failedIds = injector.drawShardMajority();
     Runnable faultEnd = injector.killOrPauseBrokers(failedIds);
     // Requests to the failed shard must reach their timeouts.
     Thread.sleep(AuditDrivers.REQUEST_TIMEOUT.multipliedBy(2));
-    List<Integer> availableShardIds =
+    List<ShardInfo> availableShards =
         cluster.getAdmin().describeCluster().join().getShardsList().stream()
             .filter(shard -> hasLiveMajority(shard.getVoterIdsList(), failedIds))
-            .map(ShardInfo::getShardId)
             .toList();
-    LOG.info("Requiring progress on shards {}", availableShardIds);
+    LOG.info(
+        "Requiring progress on shards {}",
+        availableShards.stream().map(ShardInfo::getShardId).toList());
     recorder.awaitProgress(range ->
-        availableShardIds.contains(shardIdsByTopic.get(range.topic()))
+        availableShards.stream()
+                .anyMatch(
+                    shard -> ShardIntervals.ownsHash(shard, TopicNames.hashName(range.topic())))
             && hasLiveMajority(lookupReplicas(range), failedIds));
     faultEnd.run();
   }

@@ -4,6 +4,7 @@ import io.seglog.cli.launcher.ClusterOptions;
 import io.seglog.cli.launcher.LauncherException;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.cli.launcher.Ports;
+import io.seglog.security.SecuritySettings;
 import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,7 +62,7 @@ public final class FaultCluster extends TestCluster {
   }
 
   /** Unless {@code relayed}, brokers connect directly, so that a dead one refuses connections. */
-  public static FaultCluster create(
+  static FaultCluster create(
       int brokerCount, int basePort, boolean relayed, Map<String, String> overrides) {
     var settings = new TreeMap<>(SETTINGS);
     settings.putAll(overrides);
@@ -84,6 +85,11 @@ public final class FaultCluster extends TestCluster {
       int id = relayedBrokerCount++;
       network.addBroker(id, Ports.getNativePort(options, id), Ports.getFirstPort(options, id));
     }
+  }
+
+  public KafkaEndpoint getKafkaEndpoint() {
+    return new KafkaEndpoint(
+        readState().kafkaBootstrap(), options.settings().get(SecuritySettings.DIRECTORY.key()));
   }
 
   RelayNetwork getNetwork() {

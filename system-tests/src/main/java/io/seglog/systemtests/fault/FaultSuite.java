@@ -41,20 +41,18 @@ public final class FaultSuite {
     return recording.getEventCounts();
   }
 
-  /** Starts local brokers, and injects each of {@code faultTypes} at least once. */
-  public List<Violation> runOnLocalCluster(
-      int brokerCount, int basePort, List<ProcessFaultType> faultTypes)
+  /** Starts local brokers, and injects each of the faults at least once. */
+  public List<Violation> runOnLocalCluster(int brokerCount, FaultOptions faults)
       throws IOException, InterruptedException {
-    boolean relayed = faultTypes.stream().anyMatch(ProcessFaultType::needsRelay);
-    try (FaultCluster cluster = FaultCluster.create(brokerCount, basePort, relayed, Map.of())) {
+    try (FaultCluster cluster = faults.createCluster(brokerCount)) {
       cluster.addRelays(brokerCount);
       cluster.startCluster();
       recording.setProcessCheck(cluster::requireNoUnexpectedExit);
       List<Violation> violations =
           recordAndCheck(
               cluster.createClientConfig(),
-              cluster.readState().kafkaBootstrap(),
-              () -> injectFaults(cluster, faultTypes),
+              cluster.getKafkaEndpoint(),
+              () -> injectFaults(cluster, faults),
               cluster::findMissingCopies);
       if (!violations.isEmpty()) {
         cluster.retainLogs();
@@ -69,14 +67,14 @@ public final class FaultSuite {
       throws InterruptedException {
     return recordAndCheck(
         config,
-        kafkaBootstrap,
+        new KafkaEndpoint(kafkaBootstrap, null),
         () -> Polling.waitUntil(options.duration(), recording.getHistory()::hasViolations),
         Optional::empty);
   }
 
   private List<Violation> recordAndCheck(
       ClientConfig config,
-      String kafkaBootstrap,
+      KafkaEndpoint kafkaEndpoint,
       FaultPhase faultPhase,
       Supplier<Optional<String>> idleProblemFinder)
       throws InterruptedException {
@@ -86,9 +84,9 @@ public final class FaultSuite {
         clients.add(
             switch (protocol) {
               case NATIVE -> new NativeClients(recording, config, options, topicPrefix);
-              case KAFKA -> new KafkaClients(recording, kafkaBootstrap, options, topicPrefix);
+              case KAFKA -> new KafkaClients(recording, kafkaEndpoint, options, topicPrefix);
               case TRANSACTIONS ->
-                  new TransactionClients(recording, config, kafkaBootstrap, options, topicPrefix);
+                  new TransactionClients(recording, config, kafkaEndpoint, options, topicPrefix);
             });
       }
       clients.forEach(RecordingClients::startOperations);
@@ -112,12 +110,14 @@ public final class FaultSuite {
     return history.getViolations();
   }
 
-  private void injectFaults(FaultCluster cluster, List<ProcessFaultType> faultTypes)
+  private void injectFaults(FaultCluster cluster, FaultOptions faults)
       throws IOException, InterruptedException {
     var sampler = new Sampler(new SplittableRandom(options.seed()));
     var injector = new ProcessFaultInjector(cluster, sampler, this::awaitProgress);
+    List<ProcessFaultType> faultTypes = faults.faultTypes;
     var remainingTypes = new ArrayDeque<ProcessFaultType>();
     recording.awaitAbsence(cluster::findProblem);
+    var splits = new ConcurrentSplits(cluster.getAdmin(), faults.splitsPerFault, options.seed());
     long deadlineNanos = System.nanoTime() + options.duration().toNanos();
     for (int round = 1;
         round <= faultTypes.size() || System.nanoTime() - deadlineNanos < 0;
@@ -128,10 +128,13 @@ public final class FaultSuite {
       ProcessFaultType type = remainingTypes.remove();
       LOG.info("Round {}: {}", round, type);
       recording.countEvent("fault_" + type);
+      splits.startSplits();
       injector.runFault(type);
       awaitProgress();
+      recording.awaitAbsence(splits::findProblem);
       recording.awaitAbsence(cluster::findProblem);
     }
+    getEventCounts().put("shard_splits", (long) splits.getSplitCount());
     cluster
         .findContainedException()
         .ifPresent(message ->

@@ -1,13 +1,11 @@
 package io.seglog.systemtests.fault;
 
 import io.seglog.cli.command.Converters;
-import io.seglog.cli.launcher.Ports;
 import io.seglog.client.common.Arguments;
 import io.seglog.client.common.ClientConfig;
 import io.seglog.history.Violation;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -15,6 +13,7 @@ import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The command line of {@code bin/fault-suite}. */
@@ -47,21 +46,10 @@ public final class FaultSuiteCommand implements Callable<Integer> {
       description = "Sets of topics and clients; the load is proportional to it.")
   int workloadCount = 6;
 
-  @Option(
-      names = "--faults",
-      split = ",",
-      showDefaultValue = CommandLine.Help.Visibility.NEVER,
-      description = "Default: all of ${COMPLETION-CANDIDATES}.")
-  List<ProcessFaultType> faultTypes = new ArrayList<>(EnumSet.allOf(ProcessFaultType.class));
+  @Mixin FaultOptions faults = new FaultOptions();
 
   @Option(names = "--brokers", description = "The number of local brokers.")
   int brokerCount = 9;
-
-  @Option(
-      names = "--base-port",
-      converter = Converters.Index.class,
-      description = "The first of 300 ports for local brokers; 0 finds free ones.")
-  int basePort;
 
   @Option(
       names = "--bootstrap",
@@ -95,10 +83,7 @@ public final class FaultSuiteCommand implements Callable<Integer> {
     var suite = new FaultSuite(new SuiteOptions(seed, duration, protocols, workloadCount));
     List<Violation> violations =
         externalConfig == null
-            ? suite.runOnLocalCluster(
-                brokerCount,
-                basePort == 0 ? Ports.findFreeBasePort(FaultCluster.MAX_BROKER_COUNT) : basePort,
-                faultTypes)
+            ? suite.runOnLocalCluster(brokerCount, faults)
             : suite.runOnExternalCluster(externalConfig, kafkaBootstrap);
     suite.getEventCounts().forEach((name, count) -> System.out.printf("%,12d %s%n", count, name));
     violations.forEach(System.out::println);
@@ -107,6 +92,7 @@ public final class FaultSuiteCommand implements Callable<Integer> {
   }
 
   private void validateOptions() {
+    faults.validateOptions();
     Arguments.checkInterval(
         "--brokers", brokerCount, MIN_BROKER_COUNT, FaultCluster.MAX_BROKER_COUNT);
     boolean kafkaBootstrapExpected =

@@ -21,24 +21,24 @@ final class JavaTransactionalWriter implements TransactionalWriter {
   private final Map<String, Object> config;
   private @Nullable KafkaProducer<String, String> producer;
 
-  JavaTransactionalWriter(TransactionHistory history, String bootstrap, String transactionalId) {
+  JavaTransactionalWriter(
+      TransactionHistory history, KafkaEndpoint endpoint, String transactionalId) {
     this.history = history;
     this.transactionalId = transactionalId;
     // The short request timeout makes the requests to a paused broker late and repeated.
     config =
-        Map.of(
-            "bootstrap.servers",
-            bootstrap,
-            "transactional.id",
-            transactionalId,
-            "transaction.timeout.ms",
-            (int) TRANSACTION_TIMEOUT.toMillis(),
-            "request.timeout.ms",
-            2000,
-            "delivery.timeout.ms",
-            8000,
-            "max.block.ms",
-            20_000);
+        endpoint.createConfig(
+            Map.of(
+                "transactional.id",
+                transactionalId,
+                "transaction.timeout.ms",
+                (int) TRANSACTION_TIMEOUT.toMillis(),
+                "request.timeout.ms",
+                2000,
+                "delivery.timeout.ms",
+                8000,
+                "max.block.ms",
+                20_000));
   }
 
   @Override

@@ -68,11 +68,11 @@ final class KafkaClients implements RecordingClients {
   private volatile boolean running = true;
   private volatile boolean closed;
 
-  KafkaClients(Recording recording, String bootstrap, SuiteOptions options, String topicPrefix) {
+  KafkaClients(
+      Recording recording, KafkaEndpoint endpoint, SuiteOptions options, String topicPrefix) {
     this.recording = recording;
     driver =
-        new KafkaDriver(
-            bootstrap,
+        endpoint.createDriver(
             role -> role == KafkaDriver.Role.ADMIN ? Map.of() : Map.of("request.timeout.ms", 5000));
     sampler = new Sampler(new Random(options.seed()));
     topicChurn = new KafkaTopicChurn(recording, driver.getAdmin(), topicPrefix + "kafka-recreated");

@@ -1,5 +1,7 @@
 package io.seglog.systemtests.fault;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.seglog.client.common.TopicRange;
 import io.seglog.history.TransactionHistory;
 import io.seglog.protocol.Isolation;
@@ -20,13 +22,18 @@ final class LibrdkafkaProcess implements TransactionalWriter {
   private final TransactionHistory history;
   private final Process process;
 
-  LibrdkafkaProcess(TransactionHistory history, String bootstrap, String transactionalId) {
+  LibrdkafkaProcess(TransactionHistory history, KafkaEndpoint endpoint, String transactionalId) {
     this.history = history;
     String timeoutMillis = Long.toString(TRANSACTION_TIMEOUT.toMillis());
     try {
       process =
           new ProcessBuilder(
-                  "/usr/bin/python3", SCRIPT.toString(), bootstrap, transactionalId, timeoutMillis)
+                  "/usr/bin/python3",
+                  SCRIPT.toString(),
+                  endpoint.bootstrap(),
+                  requireNonNullElse(endpoint.securityDirectory(), ""),
+                  transactionalId,
+                  timeoutMillis)
               .redirectError(ProcessBuilder.Redirect.INHERIT)
               .start();
     } catch (IOException e) {

@@ -3,6 +3,7 @@ package io.seglog.systemtests.fault;
 import io.seglog.cli.launcher.LauncherException;
 import io.seglog.cli.launcher.LocalBroker;
 import io.seglog.simulation.cluster.Sampler;
+import io.seglog.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,6 +20,10 @@ public final class ProcessFaultInjector {
 
   /** The brokers with lower ids are never removed, so that the seed addresses stay valid. */
   private static final int PERMANENT_BROKER_COUNT = 3;
+
+  /** Outage durations before and after the segments with two copies roll, which is at 30 s. */
+  private static final List<Duration> SECOND_FAILURE_DELAYS =
+      List.of(Duration.ofSeconds(3), Duration.ofSeconds(35));
 
   private final FaultCluster cluster;
   private final Sampler sampler;
@@ -52,6 +57,20 @@ public final class ProcessFaultInjector {
       case INBOUND_PARTITION -> holdTolerableFault(blockLinksTo(rackIds));
       case RACK_LOSS -> holdTolerableFault(killOrPauseBrokers(rackIds));
       case DATACENTER_LOSS -> holdTolerableFault(killOrPauseBrokers(datacenterIds));
+      case DATACENTER_AND_BROKER_LOSS -> {
+        Runnable outageEnd = killOrPauseBrokers(datacenterIds);
+        Thread.sleep(sampler.drawDuration(50, 2000));
+        holdFault(addSecondFailure(datacenterIds, outageEnd));
+      }
+      case DATACENTER_THEN_BROKER_LOSS -> {
+        Runnable outageEnd = killOrPauseBrokers(datacenterIds);
+        Thread.sleep(sampler.drawElement(SECOND_FAILURE_DELAYS));
+        progressCheck.run();
+        awaitVoterMoves(datacenterIds);
+        Runnable faultEnd = addSecondFailure(datacenterIds, outageEnd);
+        progressCheck.run();
+        holdFault(faultEnd);
+      }
       case SHARD_QUORUM_LOSS -> holdFault(killOrPauseBrokers(drawShardMajority()));
       case OVERLAPPING_KILLS -> restartRandomBrokers();
       case KILL_ALL -> holdFault(killBrokers(selectIds(_ -> true)));
@@ -97,6 +116,24 @@ public final class ProcessFaultInjector {
 
   public Runnable killOrPauseBrokers(List<Integer> brokerIds) {
     return sampler.drawBoolean(0.5) ? killBrokers(brokerIds) : pauseBrokers(brokerIds);
+  }
+
+  /** Fails one more broker. The result ends both failures, in a random order. */
+  private Runnable addSecondFailure(List<Integer> failedIds, Runnable firstEnd) {
+    Runnable secondEnd =
+        killOrPauseBrokers(
+            sampler.drawElements(selectIds(broker -> !failedIds.contains(broker.id())), 1));
+    return () -> sampler.drawElements(List.of(firstEnd, secondEnd), 2).forEach(Runnable::run);
+  }
+
+  /** A shard of five voters survives another failure once only one of them has failed. */
+  private void awaitVoterMoves(List<Integer> failedIds) {
+    TestCluster.waitUntil(
+        "each shard has at most one voter on brokers " + failedIds,
+        () ->
+            cluster.getAdmin().describeCluster().join().getShardsList().stream()
+                .allMatch(shard ->
+                    shard.getVoterIdsList().stream().filter(failedIds::contains).count() <= 1));
   }
 
   private Runnable isolateBrokers(List<Integer> brokerIds) {

@@ -35,7 +35,11 @@ public enum ProcessFaultType {
   /** A broker runs on an empty mount point, and then restarts with its volume. */
   UNMOUNTED_VOLUME,
   /** Both catalog roots of a broker's store are damaged, so that the store cannot open. */
-  DAMAGED_STORE;
+  DAMAGED_STORE,
+  /** SIGKILL or SIGSTOP of a data center, and of one more broker before the failover has ended. */
+  DATACENTER_AND_BROKER_LOSS,
+  /** SIGKILL or SIGSTOP of a data center, and of one more broker after the failover. */
+  DATACENTER_THEN_BROKER_LOSS;
 
   public boolean needsRelay() {
     return this == PARTITION || this == PARTIAL_PARTITION || this == INBOUND_PARTITION;

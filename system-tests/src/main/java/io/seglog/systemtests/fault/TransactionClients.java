@@ -72,7 +72,7 @@ final class TransactionClients implements RecordingClients {
   TransactionClients(
       Recording recording,
       ClientConfig config,
-      String bootstrap,
+      KafkaEndpoint endpoint,
       SuiteOptions options,
       String topicPrefix) {
     this.recording = recording;
@@ -81,11 +81,9 @@ final class TransactionClients implements RecordingClients {
     Map<String, Object> readerConfig =
         Map.of(
             "isolation.level", "read_committed", "request.timeout.ms", 5000, "client.rack", "dc1");
-    kafka =
-        new KafkaDriver(
-            bootstrap, role -> role == KafkaDriver.Role.ADMIN ? Map.of() : readerConfig);
+    kafka = endpoint.createDriver(role -> role == KafkaDriver.Role.ADMIN ? Map.of() : readerConfig);
     nativeDriver = new NativeDriver(config);
-    librdkafka = new LibrdkafkaProcess(history, bootstrap, topicPrefix + "reader");
+    librdkafka = new LibrdkafkaProcess(history, endpoint, topicPrefix + "reader");
     for (int index = 0; index < TOPIC_CONFIGS.size(); index++) {
       ranges.add(new TopicRange(topicPrefix + "transactions-" + index, 0));
     }
@@ -94,8 +92,8 @@ final class TransactionClients implements RecordingClients {
       writersById.put(
           id,
           index % 2 == 0
-              ? new JavaTransactionalWriter(history, bootstrap, id)
-              : new LibrdkafkaProcess(history, bootstrap, id));
+              ? new JavaTransactionalWriter(history, endpoint, id)
+              : new LibrdkafkaProcess(history, endpoint, id));
     }
   }
 

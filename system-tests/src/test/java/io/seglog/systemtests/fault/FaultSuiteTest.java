@@ -20,20 +20,24 @@ class FaultSuiteTest {
         new FaultSuite(
             new SuiteOptions(1, Duration.ZERO, EnumSet.allOf(SuiteOptions.Protocol.class), 2));
 
-    List<Violation> violations =
-        suite.runOnLocalCluster(
-            BROKER_COUNT,
-            Ports.findFreeBasePort(BROKER_COUNT + 1),
-            List.of(
-                ProcessFaultType.PARTITION,
-                ProcessFaultType.DATACENTER_LOSS,
-                ProcessFaultType.KILL_ALL,
-                ProcessFaultType.DISK_WIPE,
-                ProcessFaultType.DISK_ROLLBACK,
-                ProcessFaultType.BIT_FLIPS,
-                ProcessFaultType.REPLACEMENT));
+    var faults = new FaultOptions();
+    faults.basePort = Ports.findFreeBasePort(BROKER_COUNT + 1);
+    faults.splitsPerFault = 1;
+    faults.faultTypes =
+        List.of(
+            ProcessFaultType.PARTITION,
+            ProcessFaultType.DATACENTER_LOSS,
+            ProcessFaultType.DATACENTER_AND_BROKER_LOSS,
+            ProcessFaultType.KILL_ALL,
+            ProcessFaultType.DISK_WIPE,
+            ProcessFaultType.DISK_ROLLBACK,
+            ProcessFaultType.BIT_FLIPS,
+            ProcessFaultType.REPLACEMENT);
+
+    List<Violation> violations = suite.runOnLocalCluster(BROKER_COUNT, faults);
 
     assertThat(violations).isEmpty();
+    assertThat(suite.getEventCounts()).containsEntry("shard_splits", 8L);
     assertThat(suite.getEventCounts())
         .containsKeys(
             "native_append_answers",
