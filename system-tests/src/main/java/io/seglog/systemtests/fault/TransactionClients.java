@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -36,6 +37,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,6 +48,7 @@ import org.slf4j.LoggerFactory;
 final class TransactionClients implements RecordingClients {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionClients.class);
   private static final int KEY_COUNT = 50;
+  private static final int OFFSET_FETCH_TIMEOUT_MILLIS = 10_000;
 
   private static final List<Map<String, String>> TOPIC_CONFIGS =
       List.of(
@@ -218,12 +221,31 @@ final class TransactionClients implements RecordingClients {
     return true;
   }
 
+  /**
+   * A call of Kafka's admin client can wait for one failed broker until its timeout, without
+   * looking the coordinator up again. Only a new call recovers from that.
+   */
   private void fetchPosition(String groupId) {
+    long deadlineNanos = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+    while (true) {
+      try {
+        fetchPositionOnce(groupId);
+        return;
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof TimeoutException) || System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        recording.countEvent("transaction_offset_fetch_timeouts");
+      }
+    }
+  }
+
+  private void fetchPositionOnce(String groupId) {
     TransactionHistory.PositionFetch fetch = history.beginPositionFetch(groupId);
     var options =
         new ListConsumerGroupOffsetsOptions()
             .requireStable(true)
-            .timeoutMs((int) TestCluster.TIMEOUT.toMillis());
+            .timeoutMs(OFFSET_FETCH_TIMEOUT_MILLIS);
     OffsetAndMetadata position =
         KafkaDriver.awaitResult(
                 kafka
