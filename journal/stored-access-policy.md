@@ -78,3 +78,6 @@ the metrics of users who are no administrators. A shard that has a quorum is cur
 A recovered shard may have lost the flag, so its answer counts only if the head is lost as well, and no other shard has the flag. Without that exception, a cluster whose only shard was
 ever recovered, also under 0.3, would admit nobody until `access restore`. Its price is the loss of deny rules when an operator recovers the shards with data loss while only old disks run.
 `LoginDuringOutageTest` asserted the admission on old disks, and now asserts the refusal.
+
+A later test with real brokers confirmed both costs. The exception also applies with a backup from after the deny rule, because a recovered shard discards its registers.
+And a child of a split stores no flag: if only such shards have all their voters after a restart of all brokers, the users of the files are refused, also without a stored policy.
