@@ -96,7 +96,7 @@ By reading only:
 ## Faults on real processes: a deadlock after a split
 
 Twelve small brokers on five cores ran with `metadata.relay.min.brokers=1`. `bin/scenario steady` wrote and read the first record of 52,000 or 78,000 ranges, which made the shards split, while a script killed and restarted
-shard leaders and relays, or paused them for up to 6 s. In ten such runs, no operation failed, and no record or history was wrong.
+shard leaders and relays, or paused them for up to 6 s. In twelve such runs, no operation failed, and no record or history was wrong.
 
 One run stalled some appends for 15 s, from the second of a split. My first guesses were the 10 s that an append waits for a busy shard, and a broker's return from its pause; the counter of expired waits was 0.
 A trace of late operations then showed, in three further runs, lookups that waited for 19 to 26 s at the brokers of one data center, while their shard was answering others.
@@ -109,7 +109,8 @@ a backlog, and every other operation in their requests waited too. The rule agai
 | The relay calls the child itself for a moved operation | Not built. A coalesced lookup does not know that it is relayed, and the relay's own lookup can close the same cycle. |
 | **A broker sends its relayed requests again when it learns of the split** | Chosen. It cannot relay for the child before that. `RelayedSplitTest` has a longest lookup of 2 s without it, and under 250 ms with it. |
 
-The three runs with the fix had no append above 1.5 s after their first records.
+The six runs with the fix had no append above 1.5 s after their first records. In one of them, the last first record was written or read only 52 s after the last fault, with nothing in the logs.
+The three later runs, with a timeline of counters, did not repeat that, so its cause is not known.
 
 ## The cost of a connection
 
