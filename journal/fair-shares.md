@@ -178,3 +178,5 @@ took 9 to 25 ms in the median, on one disk that all three brokers saturated. Win
 The model overestimates a flood of tiny batches, which kept 41 to 56% at a target of about 10 ms. Its work per batch probably falls with the size of a commit, which was 150 to 180 KB against 1 to 3 MB without limits.
 
 That build had a light p99 of 116, 77 and 395 ms beside large records, 103, 35 and 130 beside tiny ones, and 58, 91 and 144 beside 300 producers, of whose appends 295, 4,022 and 7,304 timed out.
+Whether averaged targets end those timeouts is not measured. One pair of runs with them, beside tiny records on brokers of one core and a host with a load average of 60, had a light p50 of 8 against 48 ms
+without limits, a p99 of 166 against 160 ms, and 59% of the flood's rate.
