@@ -3,12 +3,13 @@ package io.seglog.replication.leader;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.replication.peer.Ticker;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class BegunNumbers {
   private static final int MAX_ENTRY_COUNT = 4096;
   private static final int UNUSED_NUMBER_TIMEOUT_TICKS = Ticker.TICKS_PER_SECOND;
+
+  /** Reads the transaction that has added the range. {@code callback} never runs inline. */
+  interface RegisterReader {
+    void readNumber(long producerId, short epoch, Consumer<Result<Long>> callback);
+  }
 
   private static final class Entry {
     final short epoch;
@@ -32,13 +38,13 @@ final class BegunNumbers {
     }
   }
 
-  private final LeaderContext context;
-  private final RangeLeaderStateMachine range;
+  private final RegisterReader reader;
+  private final LongSupplier tickSupplier;
   private final SequencedMap<Long, Entry> entriesByProducer = new LinkedHashMap<>(0);
 
-  BegunNumbers(LeaderContext context, RangeLeaderStateMachine range) {
-    this.context = context;
-    this.range = range;
+  BegunNumbers(RegisterReader reader, LongSupplier tickSupplier) {
+    this.reader = reader;
+    this.tickSupplier = tickSupplier;
   }
 
   /** Returns the number of {@code batch}, why it has none, or null if that needs a read. */
@@ -61,34 +67,29 @@ final class BegunNumbers {
     if (entriesByProducer.size() > MAX_ENTRY_COUNT) {
       entriesByProducer.pollFirstEntry();
     }
-    context
-        .table()
-        .getParticipants()
-        .getResolver()
-        .readBegunNumber(
-            producerId,
-            entry.epoch,
-            TransactionNumbers.computeRangeHash(range.getTopicName(), range.getRangeId().index()),
-            result -> {
-              if (result.isSuccess()) {
-                entry.number = Math.max(entry.number, result.getValue());
-              } else if (Failures.isRetryable(result.getFailure())) {
-                entriesByProducer.remove(producerId, entry);
-                return;
-              } else {
-                entry.refusal = result.getFailure();
-              }
-              entry.isRead = true;
-              entry.updateTick = context.getTick();
-              callback.run();
-            });
+    reader.readNumber(
+        producerId,
+        entry.epoch,
+        result -> {
+          if (result.isSuccess()) {
+            entry.number = Math.max(entry.number, result.getValue());
+          } else if (Failures.isRetryable(result.getFailure())) {
+            entriesByProducer.remove(producerId, entry);
+            return;
+          } else {
+            entry.refusal = result.getFailure();
+          }
+          entry.isRead = true;
+          entry.updateTick = tickSupplier.getAsLong();
+          callback.run();
+        });
   }
 
   void raiseNumber(TransactionKey transaction, short epoch) {
     Entry entry = findEntry(transaction.getProducerId(), epoch);
     if (entry != null) {
       entry.number = Math.max(entry.number, transaction.getNumber());
-      entry.updateTick = context.getTick();
+      entry.updateTick = tickSupplier.getAsLong();
     }
   }
 
@@ -99,7 +100,7 @@ final class BegunNumbers {
   boolean removeExpiredEntry(BatchView batch) {
     Entry entry = findEntry(batch.getProducerId(), batch.getProducerEpoch());
     return entry != null
-        && context.getTick() - entry.updateTick > UNUSED_NUMBER_TIMEOUT_TICKS
+        && tickSupplier.getAsLong() - entry.updateTick > UNUSED_NUMBER_TIMEOUT_TICKS
         && entriesByProducer.remove(batch.getProducerId(), entry);
   }
 

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The transactions of one led range. It admits their batches, and ends each with a marker. A batch
@@ -70,7 +71,7 @@ final class RangeParticipant {
   RangeParticipant(LeaderContext context, RangeLeaderStateMachine range) {
     this.context = context;
     this.range = range;
-    begunNumbers = new BegunNumbers(context, range);
+    begunNumbers = new BegunNumbers(this::readBegunNumber, context::getTick);
   }
 
   RangeLeaderStateMachine getRange() {
@@ -221,6 +222,16 @@ final class RangeParticipant {
     }
     open.scheduleRead();
     return true;
+  }
+
+  private void readBegunNumber(long producerId, short epoch, Consumer<Result<Long>> callback) {
+    int rangeHash =
+        TransactionNumbers.computeRangeHash(range.getTopicName(), range.getRangeId().index());
+    context
+        .table()
+        .getParticipants()
+        .getResolver()
+        .readBegunNumber(producerId, epoch, rangeHash, callback);
   }
 
   /** Takes a batch that awaits no number, no marker and no other batch. */

@@ -95,6 +95,11 @@ final class ParticipantMutationTest {
             "begunNumbers.removeExpiredEntry(batch)",
             "false"),
         createMutation(
+            "io.seglog.replication.leader.BegunNumbersTest#keepsAdditionThatArrivesDuringRead",
+            "leader/BegunNumbers",
+            "Math.max(entry.number, result.getValue())",
+            "result.getValue()"),
+        createMutation(
             NUMBERS + "isolatedLeaderAnswersNoAddition",
             "leader/ParticipantService",
             "result.flatMap(_ -> Result.DONE)",
