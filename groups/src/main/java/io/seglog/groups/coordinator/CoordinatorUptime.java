@@ -29,9 +29,14 @@ final class CoordinatorUptime {
   long addGroup() {
     if (groupCount++ == 0) {
       pauseDetector.recordTimerStart(environment.clock().getNanoTime());
-      checkTimer = environment.eventLoop().scheduleRepeating(CHECK_INTERVAL_NANOS, this::recordRun);
+      checkTimer =
+          environment
+              .eventLoop()
+              .scheduleRepeating(
+                  CHECK_INTERVAL_NANOS,
+                  () -> pauseDetector.recordRun(environment.clock().getNanoTime()));
     }
-    return recordRun();
+    return detectPause();
   }
 
   void removeGroup() {
@@ -42,13 +47,19 @@ final class CoordinatorUptime {
 
   /** Returns the time since {@code startNanos} or the end of the last pause, whichever is later. */
   long getRunningNanos(long startNanos) {
-    long nowNanos = recordRun();
+    long nowNanos = detectPause();
     return Math.min(nowNanos - startNanos, nowNanos - pauseDetector.getPauseEndNanos());
   }
 
-  private long recordRun() {
+  /**
+   * Returns the current time. Only the timer shows that the loop serves heartbeats, since one long
+   * iteration may have calls of many groups.
+   */
+  private long detectPause() {
     long nowNanos = environment.clock().getNanoTime();
-    pauseDetector.recordRun(nowNanos);
+    if (pauseDetector.isRunOverdue(nowNanos)) {
+      pauseDetector.recordRun(nowNanos);
+    }
     return nowNanos;
   }
 }
