@@ -54,6 +54,56 @@ One machine's scenario has no clients on the cut-off side. `DatacenterReturnTest
 I expected the shards' queues to be the cause, and they were only the smaller one. The returned consumers subscribed to thousands of ranges on the few brokers that had recovered them. Those loops were silent for seconds, so clients left them,
 followers recovered their ranges, and one lost its shard's leadership. The last row's gain is in reads; its stalls are first lookups, and within the noise between seeds.
 
+## The return on real processes
+
+Those changes gained nothing on 270 real brokers, and the guess was the returned consumers' lookups. `bin/scenario --parts 3` now puts clients on the cut side, and a throwaway patch counted operations by origin and timed each queue.
+With 21 brokers, 3 shards and spare CPU, the majority's shard leaders got 32,700 reads in the 10 s after the return. That is 11,000 per shard, against 7,800 at 270 brokers.
+
+| Origin | Reads |
+|---|---|
+| Consumers' lookups, mostly `RouteChecker` of the returned ones | 10,100 |
+| Checks of replicas | 9,400 |
+| Deferrable range reads, nearly all by returned leaders that ask who sealed their segments | 7,700 |
+| Producers' lookups | 3,800 |
+| Range reads for appends | 1,600 |
+
+**The number of reads is not the cause.** That run stalled for only 0.35 s, and a shard leader spent about a tenth of its CPU time on answering reads. The stall appears when the cores are full: with 30 brokers on 5 cores, the p99 before the fault
+was as on the real hosts, and the return stalled for 3.7 to 4.2 s. Each loop then lags by 100 to 250 ms, and a lookup has about ten hops and waits. Nearly all of the longest appends waited for a lookup; those that needed no shard took 1.2 to 1.5 s.
+The returned producers' lookups shared the majority's class. The window of deferrable reads was reset after the silence, took a congested round trip as its base, and so did not shrink.
+
+| Change, on 30 brokers and 5 cores | Longest append after the return, s | Result |
+|---|---|---|
+| None, with the patch | 4.2, 3.7 | |
+| A relay gets its whole group's share of the window, and urgent operations never wait for a request in flight | 3.9, 4.7 | No gain: the backlog only arrives sooner. On 6 cores its runs were within the old ones' 0.7 to 2.1 s. Not committed. |
+| That, with no background work and no consumer requests for 6 s | 2.8 | An experiment, which bounds the gain from deferring those |
+| A first version of the next two rows together; with the larger windows too | 1.8; 2.0 | Single runs, and better than the repetitions |
+| **A lookup after an unanswered one is deferrable, and deferrable windows keep their base** (`e6a4491a`) | 4.3, 4.6, 1.8, alternating with 5.1, 6.0, 7.8 | Chosen. The two parts were not measured separately. |
+| That, and no balancing plans while a leader refuses moves (`75654e25`, removed in `44796a07`) | 5.1, 2.3, 3.3 | It saves about 4% of the CPU time, but shows no gain. |
+
+The chosen change lowered the worst second's p99 from 2.8, 4.3 and 5.9 s to 2.5, 2.2 and 1.2 s. The cut side pays: its last waiting append took 9.6, 11.1 and 8.1 s instead of 8.7, 7.9 and 9.6 s. The host was shared with builds and tests.
+A first version raised the base with every answer. By calculation, a long backlog would then have raised its own base to 750 ms within about a minute, so it rises only at the smallest window.
+
+## Ranges with a live leader
+
+The figure of 0.7 to 1.3 s was mostly not about such ranges. In one trace, its four longest appends, of 0.9 to 1.3 s, were to ranges that balancing had moved to the lost data center after the sample of leaders; the others took at most 0.4 s.
+In a trace without such moves, three first lookups took 0.17 to 0.38 s, and no other append more than 0.13 s. The scenario now reports both kinds separately. Three untraced runs still had single appends of 0.5 to 0.8 s
+with a kept leader. That is the length of a client's silence timeout, so I suspect routes from before an earlier move, but no trace shows it.
+
+All 24 traced seals with a kept leader were balancing rolls between 3.9 s before the cut and 0.1 s after it. The outage caused none. Nothing was changed for either figure.
+
+## Kafka clients waited for the background budget
+
+The first run of `rack-kill` with Kafka's Java client stalled for 13.8 s, until after the broker's restart. An inactive range is recovered early only if a request waits at its follower, and a Kafka client only refreshes its metadata.
+A Metadata request that finds a failed leader now sends the follower an offset query (`67a87aa6`). With two producers instead of eight, in alternating runs:
+
+| Longest append, s | Before | After |
+|---|---|---|
+| Killed | 4.9, 6.4, 5.5 | 1.3, 1.4, 1.7 |
+| Silent, with a request timeout of 3 s | 6.2, 4.4, 3.7 | 3.2, 3.2, 3.2 |
+
+This makes all ranges of the requested topics urgent, also those without a waiting record, and its cost on many hosts is not measured. Naming the follower as the partition's leader would hasten only the ranges with appends.
+It was not built, because admin clients would then see an offline partition as online.
+
 ## What remains
 
 - **100 ms with a live leader is missed on real processes.** Beside the CPU time, a producer's first lookup of a topic waits for an election, 1.2 to 2.7 s in the traces. A stale lookup from a voter would end that, and could give a new producer an old range count. It was not built.
