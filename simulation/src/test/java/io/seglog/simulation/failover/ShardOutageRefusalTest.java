@@ -46,6 +46,7 @@ class ShardOutageRefusalTest {
     String liveTopic = createTopic(1, victimIds::contains);
     SimulatedBroker deadTopicLeader = new KafkaTopicProbe(fixture, deadTopic).findLeader();
     SimulatedBroker liveTopicLeader = new KafkaTopicProbe(fixture, liveTopic).findLeader();
+    TopicInfo expectedTopic = lookUpRoutes(deadTopic).getValue();
     for (int brokerId : victimIds) {
       SimulatedBroker victim = fixture.cluster.findBroker(brokerId).orElseThrow();
       victim.getMachine().getDisk().setHung(hangsDisks);
@@ -58,7 +59,9 @@ class ShardOutageRefusalTest {
       // A lookup needs no disk.
       assertThat(callWithin(5, () -> lookUpRoutes(deadTopic)))
           .matches(result ->
-              result.isSuccess() ? hangsDisks : Failures.isRetryable(result.getFailure()));
+              result.isSuccess()
+                  ? hangsDisks && result.getValue().equals(expectedTopic)
+                  : Failures.isRetryable(result.getFailure()));
       assertThat(callWithin(1, () -> lookUpRoutes(liveTopic))).matches(Result::isSuccess);
       assertThat(callWithin(1, () -> produceRecord(liveTopicLeader, liveTopic)))
           .isEqualTo(Errors.NONE);

@@ -62,8 +62,10 @@ class GatewayGroupTest {
     assertThat(brokerIds).singleElement().matches(brokerId -> brokerId >= 0);
   }
 
-  @Test
-  void hidesMovesOfCoordinator() {
+  @ParameterizedTest(name = "usesCoordinator={0}")
+  @ValueSource(booleans = {false, true})
+  void hidesMovesOfCoordinator(boolean usesCoordinator) {
+    selectGateway(usesCoordinator);
     SimulatedBroker former = cluster.drainCoordinator();
     assertThat(cluster.describeGroup().getCoordinatorId()).isNotEqualTo(former.getId());
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
@@ -77,8 +79,10 @@ class GatewayGroupTest {
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(3L);
   }
 
-  @Test
-  void acceptsPipelinedCommitsInOrderWhileGroupMoves() {
+  @ParameterizedTest(name = "usesCoordinator={0}")
+  @ValueSource(booleans = {false, true})
+  void acceptsPipelinedCommitsInOrderWhileGroupMoves(boolean usesCoordinator) {
+    selectGateway(usesCoordinator);
     cluster.getCoordinator().findMembership().orElseThrow().setLocalState(BrokerState.DRAINING);
     for (int offset = 2; offset <= 100; offset++) {
       member.client.sendRequest(member.createCommit(TOPIC, offset), KAFKAJS_VERSION);
@@ -180,6 +184,38 @@ class GatewayGroupTest {
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
   }
 
+  @ParameterizedTest(name = "usesCoordinator={0}")
+  @ValueSource(booleans = {false, true})
+  void refusesCommitOfEarlierConnectionAsFirstRequestAtNextCoordinator(boolean usesCoordinator) {
+    SimulatedKafkaClient delayed = moveMember(selectGateway(usesCoordinator));
+    assertThat(commitOffset(member.client, 10)).isEqualTo(Errors.NONE);
+    cluster.drainCoordinator();
+
+    delayed.sendRequest(member.createCommit(TOPIC, 5), KAFKAJS_VERSION);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  /** The commit has the current generation, which a follower keeps when it joins again. */
+  @ParameterizedTest(name = "usesCoordinator={0}, returnsGroup={1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void refusesCommitAtGatewayOfEarlierJoin(boolean usesCoordinator, boolean returnsGroup) {
+    selectGateway(usesCoordinator);
+    SimulatedBroker former = cluster.drainCoordinator();
+    SimulatedKafkaClient delayed = moveMember(cluster.getCoordinator());
+    member.takeRanges(TOPIC, 1);
+    assertThat(commitOffset(member.client, 10)).isEqualTo(Errors.NONE);
+    if (returnsGroup) {
+      cluster.setState(former, BrokerState.ACTIVE);
+    }
+
+    delayed.sendRequest(member.createCommit(TOPIC, 5), KAFKAJS_VERSION);
+
+    assertThat(delayed.awaitResponse()).as("the response on the closed connection").isEmpty();
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
   /** A response does not prove that the client still uses the connection. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -226,8 +262,10 @@ class GatewayGroupTest {
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
   }
 
-  @Test
-  void acceptsLeaveAfterMoveOfCoordinator() {
+  @ParameterizedTest(name = "usesCoordinator={0}")
+  @ValueSource(booleans = {false, true})
+  void acceptsLeaveAfterMoveOfCoordinator(boolean usesCoordinator) {
+    selectGateway(usesCoordinator);
     cluster.drainCoordinator();
 
     assertThat(((LeaveGroupResponseData) member.client.callApi(createLeave(), 3)).errorCode())
@@ -269,6 +307,17 @@ class GatewayGroupTest {
     assertThat(deletions.results())
         .hasSameSizeAs(names)
         .allMatch(result -> result.errorCode() == 0);
+  }
+
+  /** Returns the member's gateway, which becomes the coordinator if {@code usesCoordinator}. */
+  private SimulatedBroker selectGateway(boolean usesCoordinator) {
+    if (!usesCoordinator) {
+      return gateway;
+    }
+    moveMember(cluster.getCoordinator());
+    member.takeRanges(TOPIC, 1);
+    assertThat(commitOffset(member.client, 1)).isEqualTo(Errors.NONE);
+    return cluster.getCoordinator();
   }
 
   /** Continues on a new connection, and returns the old one, which stays open. */

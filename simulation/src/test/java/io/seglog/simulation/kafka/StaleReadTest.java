@@ -36,6 +36,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An acknowledged trim or delete holds for every later read, and for running consumers. */
@@ -127,15 +128,24 @@ class StaleReadTest {
   }
 
   /** As on Kafka, the client decides whether its position outlives the topic. */
-  @ParameterizedTest(name = "replicaIndex={0}")
-  @ValueSource(ints = {0, 1, 2})
-  void refusesFetchThatWaitsWhileTopicIsDeleted(int replicaIndex) {
+  @ParameterizedTest(name = "replicaIndex={0}, isJava={1}")
+  @CsvSource({"0, false", "1, false", "2, false", "0, true", "1, true", "2, true"})
+  void refusesFetchThatWaitsWhileTopicIsDeleted(int replicaIndex, boolean isJava) {
     SimulatedBroker broker = replicas.get(replicaIndex);
-    SimulatedKafkaClient client = connectClient(broker, SimulatedKafkaClient.JAVA);
+    SimulatedKafkaClient client =
+        connectClient(broker, isJava ? SimulatedKafkaClient.JAVA : LIBRDKAFKA);
     client.sendRequest(createFetch(getDatacenter(broker), RECORD_COUNT, NO_EPOCH), 11);
     fixture.runSeconds(1);
     recreateTopic();
-    assertThat(awaitPartition(client).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+
+    PartitionData response = awaitPartition(client);
+    // After an error, librdkafka would stay at the follower.
+    boolean isRedirected = !isJava && replicaIndex > 0;
+    assertThat(Errors.forCode(response.errorCode()))
+        .isEqualTo(isRedirected ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(response.preferredReadReplica())
+        .isEqualTo(isRedirected ? replicas.getFirst().getId() : -1);
+    assertThat(FetchResponse.recordsSize(response)).isZero();
   }
 
   /** Its validation leads to the new topic's first record, whatever its auto.offset.reset is. */

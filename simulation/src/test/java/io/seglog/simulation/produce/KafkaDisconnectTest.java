@@ -112,9 +112,11 @@ class KafkaDisconnectTest {
     }
     fixture.cluster.getOperator().startAction(forwarder, Action.DECOMMISSION);
     int answeredCount = 1;
-    while (produceValue(connection, answeredCount, "next") == Errors.NONE) {
+    Errors error;
+    while ((error = produceValue(connection, answeredCount, "next")) == Errors.NONE) {
       assertThat(++answeredCount).isLessThan(1000);
     }
+    assertThat(error).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(connection.awaitResponse()).as("the end of the connection").isEmpty();
     assertThat(forwarder.findInstance()).as("the broker outlives the connection").isPresent();
     fixture.waitUntil(() -> !fixture.cluster.getBrokers().contains(forwarder));
@@ -179,7 +181,7 @@ class KafkaDisconnectTest {
   void storesSendsThatWaitInKafkaJsOnceAtNextGateway() {
     assertThat(produceValue(connection, 0, "first")).isEqualTo(Errors.NONE);
     startDrain();
-    List<String> queuedValues = List.of("a", "b", "c");
+    List<String> queuedValues = List.of("a", "b", "c", "d", "e", "f", "g", "h", "i");
     for (String value : queuedValues) {
       assertThat(produceValue(connection, 1, value)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     }
@@ -191,7 +193,8 @@ class KafkaDisconnectTest {
     }
     fixture.waitUntil(drained::get);
     fixture.runSeconds(1);
-    assertThat(topic.storedValues).containsExactly("first", "a", "b", "c");
+    assertThat(topic.storedValues)
+        .containsExactly("first", "a", "b", "c", "d", "e", "f", "g", "h", "i");
   }
 
   /** Every status request to a decommissioned broker advances the disconnect. */

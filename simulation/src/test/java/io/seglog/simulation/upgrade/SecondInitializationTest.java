@@ -9,6 +9,7 @@ import io.seglog.client.producer.ProducerConfig;
 import io.seglog.client.producer.ProducerCore;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.client.producer.SendCallback;
+import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -23,6 +24,7 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.simulation.fixture.ClusterFixture;
 import io.seglog.storage.StorageSettings;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,16 +104,27 @@ class SecondInitializationTest {
     assertThat(countReplicas(firstBrokers)).isEqualTo(3 * TOPIC_COUNT);
   }
 
-  @Test
-  void admitsNewBrokerOnceClusterHasId() {
+  @ParameterizedTest(name = "stoppedMemberCount={0}")
+  @ValueSource(ints = {0, 1})
+  void admitsNewBrokerOnceClusterHasId(int stoppedMemberCount) throws IOException {
     var fixture = new ClusterFixture(3, UnaryOperator.identity());
+    if (stoppedMemberCount > 0) {
+      fixture.addStoppedMember(99);
+      fixture.runSeconds(10);
+    }
     restartWithoutIds(fixture.cluster.getBrokers());
 
     SimulatedBroker newBroker = fixture.cluster.addBroker();
-    fixture.waitUntil(newBroker::isReady);
+    fixture.runSeconds(20);
 
+    assertThat(newBroker.isReady()).isTrue();
     assertThat(getInitializationId(newBroker)).isNegative();
-    assertThat(newBroker.findMembership().orElseThrow().listMembers()).hasSize(4);
+    for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+      assertThat(broker.findMembership().orElseThrow().listMembers())
+          .hasSize(4 + stoppedMemberCount)
+          .filteredOn(Member::acceptsSegments)
+          .hasSize(4);
+    }
   }
 
   private static SimulatedCluster createCluster(Simulator simulator) {

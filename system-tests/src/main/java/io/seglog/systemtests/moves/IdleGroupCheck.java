@@ -89,7 +89,11 @@ final class IdleGroupCheck {
     for (int index = 0; index < names.size(); index++) {
       GroupDescription previous = before.get(index);
       movedCount += previous.getCoordinatorId() == after.get(index).getCoordinatorId() ? 0 : 1;
-      disturbedCount += previous.getMembersList().equals(after.get(index).getMembersList()) ? 0 : 1;
+      // A failed description has no members, so two of them would be equal.
+      boolean keepsMembers =
+          previous.getMembersCount() >= memberCount
+              && previous.getMembersList().equals(after.get(index).getMembersList());
+      disturbedCount += keepsMembers ? 0 : 1;
     }
     resultPrinter.accept(
         "%s: movedCount=%d, disturbedCount=%d, slowestDescriptionMillis=%d"
