@@ -129,3 +129,8 @@ which a leader behind a cut link can be. And its direct ping can take 2 s, which
 | `ArchitectureTest` ran in `system-tests`, which follows the simulations. | It runs in `cli`, which does not depend on them. |
 | Of the 40 longest matches of a search for duplicated code, 33 matched only by shape, such as option declarations and constructors. | Merged: the copies in `AppendOptions`, the setup of the team tests, and the graceful stops and rolling restarts of simulated brokers. The getters of `RemoteRange` and `RangeView` read fields of unrelated classes, and stay. |
 | A search of the bytecode found nine methods and constructors without a caller in the product. | Deleted. Every setting and protobuf message is referenced. |
+
+## A later reading of the shared pause detector
+
+With one detector for all groups, any group's call counted as a run of the timer. A loop iteration of over 4 s with such calls therefore passed for time in which heartbeats were served.
+I found it by reading, and no run showed it. Only the timer now counts; `CoordinatorUptimeTest` fails without that.

@@ -35,6 +35,8 @@ scan of the history, so other such changes may exist. "Seeds" are values of `-Ds
 The searching case of `ShardIsolationTest` fails its precondition at 2 of 7 seeds. At seed 7, no candidate layout has a double loss. At seed 5, the first one that has
 stalls 20 of 41 topics, which is K27.
 
+`KafkaDisconnectTest.servesProducersAfterDecommissionIsCancelled` passes at seeds 1 and 2. At seed 3, the removal starts before the cancellation arrives, which is then refused.
+
 ## Changed for 0.3
 
 - For a while, the fault suite stopped all clients before it timed its readers ([K31](bugs/k31-fault-suite-slow-reader.md)). A second review called that easier, and the original order is restored.
@@ -81,3 +83,24 @@ The same reader changed two cases of `ClientLimitationsAcceptance`, whose trigge
 
 - `kafkaPythonIteratorRepeatsRecordsAtLeaderChange` moved the range's leader, which that client no longer sees. It now moves the client away from the broker of its delayed fetch.
 - `kafkaJsRetryOfKeylessRecordIsStoredTwice` withheld the first response for good, and with it the retry's on the same connection. It now releases both once the retry has been sent.
+
+A last model-run review, by a reader that made none of these changes. The restored and tightened cases pass at seeds 1 to 3, and nobody else has reviewed them.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| 9a340194 | `GatewayGroupTest` replaces `ForwardedCommitTest` | **Lost cases; restored.** No member had its former coordinator as its gateway, no delayed commit went to the gateway of an earlier join, and none was the first request at the next coordinator. Today's code passes 5 of the 9 old cases unchanged. Two more now get a closed connection instead of an error, and two changed with the gateway's rules for leaving, which have their own cases. |
+| 9a340194 | `StaleReadTest` lost three cases that required `OFFSET_OUT_OF_RANGE` in a recreated topic, and an expected failure | **Weaker, with the behavior.** The reset is gone, as the changelog says, and cannot hold together with `servesSeekIntoLastReadOfDeletedTopic`, which now passes. The remaining case had changed from librdkafka to Java. **Restored** for both, and it now also forbids records. |
+| 4c8b2cf8 | `KafkaDisconnectTest` expects refusals instead of stored batches during a drain | **Follows the design; tightened.** The decommission's case ended at any error, and now requires `NOT_LEADER_OR_FOLLOWER`. The queued sends had fallen from ten to four, and are ten again. |
+| 4c8b2cf8, cd94422a | `KafkaJsProducerTest` expects retriable errors instead of final ones or a wait | **As strict for the new design.** It checks the stored values after a retry, and two expected failures now pass in a changed form. The deleted case needed brokers of two releases. |
+| cd94422a, e3da16d9 | `SecondInitializationTest.admitsNewBrokerOnceClusterHasId` replaces `...WhileClusterHasNoId` | **Too weak; restored.** It had lost the stopped member, the limit of 20 s, and the check that every broker gives segments to all four. |
+| 081582d5 | `ShardOutageRefusalTest` accepts a lookup while three voters' disks hang | **Right, since a read index needs no write; tightened.** Such a lookup must now return exactly the routes from before the fault. |
+| 394ad376 | `IdleGroupCheck` requires a move in each phase | **Stricter; tightened.** Two failed descriptions were equal, and so counted as an undisturbed group. It passed with 500 groups, while three brokers were paused in turn for 3, 4.2 and 5 s. |
+| 375f812e | `TenantOnboardingTest` waits for equal policy versions instead of 2 s | **Weaker only in time; not restored.** All results are still asserted at the first attempt. `StoredPolicyTest` has the 2 s, for quotas, and `SecurityReloadTest` the time of a file. No test has them for a stored user on real processes. |
+| ae3325e5 | `reportsRangeOfMissingBrokersWhateverGossipSays` replaces the test of the suspected brokers' list | **Stricter.** The old one checked a field that is gone. The new one checks the recovery's answer, also before any suspicion. |
+| 015d9508 | `SnapshotFuzzTest` accepts any `RuntimeException` or `AssertionError` | **Right.** Every caller catches both: `ShardReplica`, `SnapshotDecoder`, `ChildFounder`, `RecoveryWorker` and the replay of a log for the health. It does not run commands on a damaged state that decodes. |
+| 015d9508, 50b22d64 | The fuzz tests share a base class, and `LinkFuzzTest` takes the replication entries | **Stricter.** All assertions remain, the check follows after 60 s instead of 10 s, and the entries reach an open slot. |
+| 3612a84c | `AppendSchedulerTest`'s fourth tenant beside three equal ones sends a tenth of their rate instead of almost nothing | **Follows the design.** `limitsEqualTeamsBesideLightOne` has the old load, with the opposite result. |
+| 400004e0 | `hidesOpenVersion1TransactionThatLosesItsFirstBatch` no longer expects a committed transaction whose marker an unclean seal lost | **Weaker, with the behavior.** Version 1 now hides it, as version 2 does, which [transactions](../docs/using/transactions.md) states. |
+| 400004e0 | The cases of `BEGIN` and of ambiguous numbers are deleted, two late batches use version 2, and a version 1 batch is accepted after a gap | **Follows the design.** `Version1NumberTest` has the late additions and batches of version 1. The cases with a gap still require that aborted records stay hidden. |
+| 870a319d | `LoginDuringOutageTest` admits the files' users only with a second shard or after a recovery | **Stricter in refusals, and weaker in availability,** with the behavior. Old disks alone must no longer admit anyone. |
+| b8203710, df76ad41, 0e43251c, e827bc29 | Tests use the new split, the product's own methods, or shared fixtures | **As strict.** Loads and assertions are unchanged. |
