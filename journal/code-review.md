@@ -134,3 +134,18 @@ which a leader behind a cut link can be. And its direct ping can take 2 s, which
 
 With one detector for all groups, any group's call counted as a run of the timer. A loop iteration of over 4 s with such calls therefore passed for time in which heartbeats were served.
 I found it by reading, and no run showed it. Only the timer now counts; `CoordinatorUptimeTest` fails without that.
+
+## The cost of recoveries that a Metadata request hastens
+
+In the simulator's `LoadedCluster`, one broker led 240 of 1,800 inactive ranges. A Kafka client asked another broker for all topics by name every 100 ms. The table has the recoveries, for one seed.
+
+| Fault | Without the client | With it |
+|---|---|---|
+| The leader pauses for 0.4 s | 0 | 0 |
+| For 0.9 s | 0 | 240 |
+| For 1.5 s | 233 | 240 |
+| For 3 s | 240 | 240 |
+| The link between the leader and the asked broker is cut for 10 s | 0 | 0 |
+| The asked broker receives nothing from any broker for 10 s | 246 | 246 |
+
+The client added no recovery of a healthy leader's range. A paused leader loses its inactive ranges after a shorter pause, since a request does not say which of its topics the client waits for.
