@@ -24,8 +24,9 @@ It drops buffered writes that were not synced. It keeps direct writes and tears 
 |---|---|---|---|---|
 | bc277bb8 | 41 | **Ended before its final read:** two offset fetches of the Java admin client timed out after 120 s | 1.42 million records, no failure or violation | 28 s; 50 s with Kafka's client |
 | The same, repeated with the admin client's log | 41 | No violation in 304,000 answered appends and 973 committed transactions | The same | 28; 26 s |
+| dbe668b9 | 42 | No violation in 304,000 answered appends and 965 committed transactions. It now repeats an offset fetch after 10 s, within the same 120 s, which it did 7 times. | 1.43 million, the same | 30; 29 s |
 
-The brokers' hosts were saturated in both runs, with a p99 of 0.2 to 14 s between the faults. The stalls include the time without power, and a cold start under that load.
+The brokers' hosts were overloaded: the first two runs had a p99 of 0.1 to 14 s between the faults. The stalls include the time without power, and a cold start under that load.
 
 The first run's timeouts are **explained only by inference.** That client logged nothing, and both calls began 2 s before all brokers lost power. The second run's log shows that a request in flight at a silent loss waits for the
 client's request timeout of 30 s, and holds up the other calls to that broker, while new connections are answered. Three such losses fell within the 120 s of the two calls. No request of the second run hung on a running broker.
