@@ -10,6 +10,9 @@
 
 **Fix:** `UnknownBrokerCheck` first asks up to 32 live members. The command fails retryably if one lists the broker. `UNKNOWN_BROKER` and a repeated removal also need a majority.
 
+The same test failed once more in 0.4, 110 ms after the new broker began to listen. `cluster add` had asked that broker, which lists itself before it has announced itself, so by our reading no witness knew it yet.
+The launcher now asks only the earlier brokers.
+
 **Failed attempts:** The system test repeated the command, which hid the cause. That retry is removed.
 
 **Cost:** A mistyped id or a repeated removal takes one more round trip, or 2 s if a member is silent. Without a majority, both get a retryable error.

@@ -94,7 +94,7 @@ public final class LocalCluster {
           state.withBrokers(allBrokers),
           addedBrokers,
           /* refusalsTolerated= */ false,
-          StartupMonitor::waitForMembership);
+          monitor -> monitor.waitForMembership(state.bootstrap()));
     });
   }
 
@@ -223,7 +223,7 @@ public final class LocalCluster {
       ClusterState.create(state.clusterId(), true, state.options(), state.brokers())
           .writeTo(directory);
     }
-    monitor.waitForMembership();
+    monitor.waitForMembership(state.bootstrap());
     monitor.waitForShardLeaders();
   }
 

@@ -113,11 +113,14 @@ final class StartupMonitor {
         });
   }
 
-  /** Waits until a broker that knows the shards reports each started broker as alive or lost. */
-  void waitForMembership() {
+  /**
+   * Waits until a broker that knows the shards reports each started broker as alive or lost. A new
+   * broker lists itself before any other does, so {@code bootstrap} should omit added brokers.
+   */
+  void waitForMembership(String bootstrap) {
     waitForReply(
         "the brokers to join the cluster",
-        state.bootstrap(),
+        bootstrap,
         client -> {
           DescribeClusterResponse cluster = client.getAdmin().describeCluster().join();
           return cluster.getShardsCount() > 0
