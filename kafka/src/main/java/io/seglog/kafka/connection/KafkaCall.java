@@ -84,7 +84,9 @@ public final class KafkaCall<R extends AbstractRequest> {
     connection.runWhenWritable(slot, task);
   }
 
-  /** Returns whether the connection is closed, so that a response would be discarded. */
+  /**
+   * Returns whether the connection is closed, so that a response would be discarded. Thread-safe.
+   */
   public boolean isAbandoned() {
     return connection.isClosed();
   }

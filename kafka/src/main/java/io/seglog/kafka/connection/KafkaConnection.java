@@ -96,7 +96,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private int pauseCount;
   private boolean peerCloseDeferred;
   private boolean closePending;
-  private boolean closed;
+  private volatile boolean closed;
 
   public KafkaConnection(
       Environment environment,
