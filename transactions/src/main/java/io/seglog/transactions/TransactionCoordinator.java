@@ -40,9 +40,6 @@ public final class TransactionCoordinator {
   /** The low bits of a first producer id are below this, which leaves room for as many more. */
   private static final long FIRST_LOW_BOUND = 1L << 31;
 
-  /** Below any usable request timeout, after which a producer can begin another transaction. */
-  private static final long MAX_VERSION_1_READ_NANOS = TimeUnit.SECONDS.toNanos(1);
-
   private static final long CONNECTION_CACHE_BYTES = 4 << 20;
   private static final int BYTES_PER_CONNECTION = 96;
 
@@ -207,29 +204,17 @@ public final class TransactionCoordinator {
         result -> callback.accept(result.flatMap(state -> state.checkOwner(producer))));
   }
 
-  /**
-   * Reports the open transaction that the producer's offsets for {@code group} join. A version 1
-   * request names none, so it fails retryably if a slow read may have returned a later one.
-   */
+  /** Reports the open transaction that the producer's offsets for {@code group} join. */
   public void findOffsetTransaction(
       TransactionalProducer producer,
       String group,
       boolean isVersion2,
       Consumer<Result<PendingOffsets>> callback) {
-    long startNanos = rpc.getEnvironment().clock().getNanoTime();
     ids.readState(
         producer.transactionalId(),
-        result -> {
-          long readNanos = rpc.getEnvironment().clock().getNanoTime() - startNanos;
-          callback.accept(
-              result.flatMap(state ->
-                  isVersion2 || readNanos <= MAX_VERSION_1_READ_NANOS
-                      ? state.findOffsetTransaction(producer, group, isVersion2)
-                      : Result.ofFailure(
-                          ErrorCode.COORDINATOR_LOADING,
-                          "the transactional id was read after readNanos=%d, above the limit of %d"
-                              .formatted(readNanos, MAX_VERSION_1_READ_NANOS))));
-        });
+        result ->
+            callback.accept(
+                result.flatMap(state -> state.findOffsetTransaction(producer, group, isVersion2))));
   }
 
   /**

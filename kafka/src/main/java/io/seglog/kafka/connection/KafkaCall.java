@@ -84,9 +84,7 @@ public final class KafkaCall<R extends AbstractRequest> {
     connection.runWhenWritable(slot, task);
   }
 
-  /**
-   * Returns whether the connection is closed, so that a response would be discarded. Thread-safe.
-   */
+  /** Returns whether the connection is closed, so that a response would be discarded. */
   public boolean isAbandoned() {
     return connection.isClosed();
   }

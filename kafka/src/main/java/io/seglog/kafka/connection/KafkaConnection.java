@@ -96,7 +96,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private int pauseCount;
   private boolean peerCloseDeferred;
   private boolean closePending;
-  private volatile boolean closed;
+  private boolean closed;
 
   public KafkaConnection(
       Environment environment,

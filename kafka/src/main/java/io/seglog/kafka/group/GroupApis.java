@@ -54,7 +54,6 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
                     context.broker(),
                     call.getConnection().getProfile(),
                     call.getConnection().getStartNanos(),
-                    call::isAbandoned,
                     createCloser(call))
                 ::commitOffsets);
     registerCoordinatorApi(ApiKeys.JOIN_GROUP, 9);

@@ -11,7 +11,6 @@ import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.transactions.TransactionalProducer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
@@ -27,7 +26,6 @@ record TransactionOffsetHandler(
     BrokerServices broker,
     ClientProfile profile,
     long connectionStartNanos,
-    BooleanSupplier isAbandoned,
     Runnable connectionCloser) {
   private static final int FIRST_VERSION_2_REQUEST = 5;
 
@@ -68,12 +66,7 @@ record TransactionOffsetHandler(
                 callback,
                 transaction -> {
                   GroupCommitRequest commit = createCommit(data, transaction);
-                  if (!isVersion2 && isAbandoned.getAsBoolean()) {
-                    // The producer may have begun this transaction after it gave up.
-                    callback.accept(
-                        Result.ofFailure(
-                            ErrorCode.INVALID_TRANSACTION_STATE, "the connection has closed"));
-                  } else if (!broker
+                  if (!broker
                       .transactions()
                       .admitOffsetConnection(producer, connectionStartNanos)) {
                     // Only a client that still waits repeats the request, on a new connection.

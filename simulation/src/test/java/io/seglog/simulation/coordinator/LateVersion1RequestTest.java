@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Isolation;
 import io.seglog.runtime.config.Settings;
-import io.seglog.simulation.SimulatedKafkaClient;
-import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 
 /** A version 1 request names no transaction, but must affect only its own. */
@@ -63,64 +60,11 @@ final class LateVersion1RequestTest {
   }
 
   @Test
-  void offsetsThatIsolatedBrokerHeldDoNotJoinNextTransaction() {
-    SimulatedBroker isolated = findGroupCoordinator();
-    SimulatedKafkaClient connection = cluster.connect(isolated, SimulatedKafkaClient.JAVA);
-    List<SimulatedBroker> others =
-        cluster.shards.cluster.getBrokers().stream()
-            .filter(broker -> !broker.equals(isolated))
-            .toList();
-    producer.closeConnections();
-    producer.coordinatorSelector = others::getFirst;
-    assertThat(producer.addGroup()).isEqualTo(NONE);
-    // The client still reaches both sides.
-    cluster
-        .simulator
-        .getNetwork()
-        .partitionHosts(
-            List.of(isolated.getMachine().getHostName()),
-            others.stream().map(broker -> broker.getMachine().getHostName()).toList());
-    connection.sendRequest(producer.createOffsetRequest(probe.topic, 9), producer.getEndVersion());
-    cluster.shards.runSeconds(2);
-    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
-    assertThat(producer.addGroup()).isEqualTo(NONE);
-
-    cluster.simulator.getNetwork().healPartitions();
-
-    verifyCommitWithoutOffset();
-  }
-
-  @Test
-  void offsetsOfClosedConnectionDoNotJoinNextTransaction() {
-    SimulatedKafkaClient connection =
-        cluster.connect(findGroupCoordinator(), SimulatedKafkaClient.JAVA);
-    assertThat(producer.addGroup()).isEqualTo(NONE);
-    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
-    assertThat(producer.addGroup()).isEqualTo(NONE);
-
-    // A broker reads both at once after a pause.
-    connection.sendRequest(producer.createOffsetRequest(probe.topic, 9), producer.getEndVersion());
-    connection.close();
-
-    verifyCommitWithoutOffset();
-  }
-
-  @Test
   void refusesRestOfTransactionAfterItsTimeout() {
     assertThat(producer.sendValue(probe.topic, "aborted")).isEqualTo(NONE);
     cluster.shards.runSeconds(75);
 
     assertThat(producer.addPartition(probe.topic)).isEqualTo(Errors.PRODUCER_FENCED);
-  }
-
-  private SimulatedBroker findGroupCoordinator() {
-    return cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
-  }
-
-  private void verifyCommitWithoutOffset() {
-    cluster.shards.runSeconds(10);
-    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
-    assertThat(cluster.fetchOffset(probe.topic, true)).contains(-1L);
   }
 
   private void deliverDelayedRequest() {
