@@ -65,6 +65,26 @@ A group's session does not count offsets that only transactions have committed, 
 
 **Not checked:** recovery of two acceptor shards under open transactions.
 
+## Late offsets on a former coordinator
+
+`bin/fault-suite --seed 6101` reported a `LOST_COMMIT`: a stable fetch returned the offset of an earlier transaction of a librdkafka producer. The run keeps no trace of requests, so the cause is inferred.
+The transaction was among the run's last, at the end of a partition, and an isolated broker had logged the producer's group 4 s earlier. The simulator gives the same wrong answer by these steps:
+
+1. A version 1 TxnOffsetCommit is delayed at a coordinator that is cut off. The client repeats it on the next coordinator, commits, and sends its next transaction's offsets.
+2. The partition heals. The late request reads the register, takes the number of the *next* transaction, and replaces that one's pending offset.
+
+The wrong guess was that a broker can recognize an abandoned connection by its own newer ones. The newer connection is on another broker exactly when requests are late. A KafkaJS gateway had the same hole, and also read the number anew for each of its retries.
+
+| Option | Result |
+|---|---|
+| The connection remembers the transaction's number, as for EndTxn | Rejected on paper. The group's connection never sees AddOffsetsToTxn, so librdkafka would repeat a request in every transaction, after 500 ms. |
+| The shard keeps the first or the highest offset of a transaction | Rejected on paper. Both guess: a producer may send offsets twice, and may rewind. |
+| Send times, as for plain commits | Rejected on paper. They order writes of one range, but a late request must also stay out of a transaction that writes other ranges. |
+| The register numbers the connection that may send offsets | Chosen. A steady producer still needs only a read. |
+
+It costs a register update for a producer's first offsets, and a repeated request after each change of connection. A version 1 abort costs one too, which closes the documented gap of a request that librdkafka has given up.
+The connection number also orders two admitted writes of one transaction in the shard. The effect on throughput was not measured.
+
 ## Forged requests
 
 `ForgedTransactionTest` sends every transactional request, and markers, with another tenant's producer id and epoch. All were refused while the transaction was open in the range. But a *plain* batch with that id, in a

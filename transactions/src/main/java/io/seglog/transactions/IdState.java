@@ -28,6 +28,8 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   /** A version 1 transaction with this many ranges includes every range. */
   static final int MAX_RANGE_COUNT = 1024;
 
+  private static final long NO_OFFSET_CONNECTION = 0;
+
   /** A next value, which may be the same one, and the answer that it justifies. */
   record Transition<T>(IdState state, Result<T> result) {}
 
@@ -89,27 +91,6 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     return hasIssued(producerId) && !record.getIsExpired()
         ? Result.DONE
         : Result.ofFailure(createUnknownFailure(transactionalId, producerId));
-  }
-
-  /** Returns the transaction that offsets for {@code group} join, without any offset. */
-  Result<PendingOffsets> findOffsetTransaction(
-      TransactionalProducer producer, String group, boolean isVersion2) {
-    boolean isOpen =
-        isVersion2
-            ? producer.computeNumber() == getCurrentNumber()
-            : isCurrentBegun() && record.getGroupHashesList().contains(TopicNames.hashName(group));
-    return checkOwner(producer)
-        .flatMap(_ ->
-            isOpen
-                ? Result.ofValue(
-                    PendingOffsets.newBuilder()
-                        .setTransaction(producer.createKey(getCurrentNumber()))
-                        .setCommittedPredecessorCount(countRecentCommits())
-                        .build())
-                : Result.ofFailure(
-                    ErrorCode.INVALID_TRANSACTION_STATE,
-                    "no open transaction of epoch=%d includes group %s"
-                        .formatted(producer.epoch(), Failures.quoteText(group))));
   }
 
   /** Returns the transaction that a version 1 producer's batches join in a range. */
@@ -179,6 +160,52 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   }
 
   /**
+   * TxnOffsetCommit. Only the group's first request, and those of its current connection, are
+   * admitted. Any other connection becomes the current one, so that its next request is.
+   */
+  Transition<OffsetAdmission> admitOffsets(
+      TransactionalProducer producer, long connectionNumber, String group, boolean isVersion2) {
+    int groupHash = TopicNames.hashName(group);
+    Result<Empty> ownership = checkOwner(producer);
+    if (ownership.isFailure()) {
+      return keepState(Result.ofFailure(ownership.getFailure()));
+    }
+    boolean isOpen =
+        isVersion2
+            ? producer.computeNumber() == getCurrentNumber()
+            : isCurrentBegun() && record.getGroupHashesList().contains(groupHash);
+    if (!isOpen) {
+      return keepState(
+          Result.ofFailure(
+              ErrorCode.INVALID_TRANSACTION_STATE,
+              "no open transaction of epoch=%d includes group %s"
+                  .formatted(producer.epoch(), Failures.quoteText(group))));
+    }
+    PendingOffsets.Builder transaction =
+        PendingOffsets.newBuilder()
+            .setTransaction(producer.createKey(getCurrentNumber()))
+            .setCommittedPredecessorCount(countRecentCommits())
+            .setConnectionNumber(connectionNumber);
+    if (connectionNumber
+        == record.getOffsetConnectionsByGroupHashOrDefault(groupHash, NO_OFFSET_CONNECTION)) {
+      return keepState(Result.ofValue(new OffsetAdmission(true, transaction.build())));
+    }
+    // A full map may have evicted the group.
+    boolean isFirstRequest =
+        !record.containsOffsetConnectionsByGroupHash(groupHash)
+            && record.getOffsetConnectionsByGroupHashCount() < MAX_GROUP_COUNT;
+    long newNumber = record.getLastOffsetConnectionNumber() + 1;
+    TransactionalIdRecord.Builder next =
+        record.toBuilder().setLastOffsetConnectionNumber(newNumber);
+    setOffsetConnection(next, groupHash, newNumber);
+    return new Transition<>(
+        withRecord(next),
+        Result.ofValue(
+            new OffsetAdmission(
+                isFirstRequest, transaction.setConnectionNumber(newNumber).build())));
+  }
+
+  /**
    * EndTxn. It ends the last begun number, or without one the number that the epoch encodes.
    *
    * @param acceptsNewEpoch whether the producer continues with the epoch in the response
@@ -226,6 +253,12 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
                   .formatted(Failures.quoteText(transactionalId), record.getAbortsCount())));
     }
     TransactionalIdRecord.Builder next = record.toBuilder().clearGroupHashes().clearRangeHashes();
+    if (!commits) {
+      // The producer may have given up a TxnOffsetCommit, without repeating it on a new connection.
+      record
+          .getGroupHashesList()
+          .forEach(hash -> setOffsetConnection(next, hash, NO_OFFSET_CONNECTION));
+    }
     return new Transition<>(
         withRecord(commits ? next.setCurrentNumber(number + 1) : abortCurrent(next)), success);
   }
@@ -303,7 +336,18 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
         .clearRequestId()
         .clearBegunNumber()
         .clearGroupHashes()
-        .clearRangeHashes();
+        .clearRangeHashes()
+        .clearOffsetConnectionsByGroupHash();
+  }
+
+  private static void setOffsetConnection(
+      TransactionalIdRecord.Builder next, int groupHash, long connectionNumber) {
+    next.removeOffsetConnectionsByGroupHash(groupHash);
+    if (next.getOffsetConnectionsByGroupHashCount() == MAX_GROUP_COUNT) {
+      next.removeOffsetConnectionsByGroupHash(
+          next.getOffsetConnectionsByGroupHashMap().keySet().iterator().next());
+    }
+    next.putOffsetConnectionsByGroupHash(groupHash, connectionNumber);
   }
 
   private static TransactionalIdRecord.Builder abortCurrent(TransactionalIdRecord.Builder next) {

@@ -11,7 +11,6 @@ import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ParticipantHints;
-import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -19,7 +18,6 @@ import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.config.Settings;
-import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.nio.charset.StandardCharsets;
@@ -40,19 +38,12 @@ public final class TransactionCoordinator {
   /** The low bits of a first producer id are below this, which leaves room for as many more. */
   private static final long FIRST_LOW_BOUND = 1L << 31;
 
-  private static final long CONNECTION_CACHE_BYTES = 4 << 20;
-  private static final int BYTES_PER_CONNECTION = 96;
-
   private final RpcNode rpc;
   private final Membership membership;
   private final CoordinatorSelector selector;
   private final IdRegisters ids;
   private final AbortPages pages;
   private final ParticipantNotifier notifier;
-
-  /** When the newest connection that has committed offsets started. */
-  private final LruCache<Long, Long> offsetConnectionsByProducerId;
-
   private final long maxTimeoutMillis;
   private final LongAdder commitCount;
   private final LongAdder abortCount;
@@ -68,8 +59,6 @@ public final class TransactionCoordinator {
     notifier = new ParticipantNotifier(rpc, membership);
     ids = new IdRegisters(environment, registers, this::publishState);
     pages = new AbortPages(registers, ids, environment.clock());
-    offsetConnectionsByProducerId =
-        new LruCache<>(environment, CONNECTION_CACHE_BYTES, _ -> BYTES_PER_CONNECTION);
     maxTimeoutMillis =
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.MAX_TIMEOUT));
     registers.addSweepListener(
@@ -205,29 +194,27 @@ public final class TransactionCoordinator {
   }
 
   /** Reports the open transaction that the producer's offsets for {@code group} join. */
-  public void findOffsetTransaction(
+  public void admitOffsets(
       TransactionalProducer producer,
+      long connectionNumber,
       String group,
       boolean isVersion2,
-      Consumer<Result<PendingOffsets>> callback) {
+      Consumer<Result<OffsetAdmission>> callback) {
+    Function<IdState, IdState.Transition<OffsetAdmission>> transition =
+        state -> state.admitOffsets(producer, connectionNumber, group, isVersion2);
+    // Only a change of the connection needs more than a read.
     ids.readState(
         producer.transactionalId(),
-        result ->
-            callback.accept(
-                result.flatMap(state -> state.findOffsetTransaction(producer, group, isVersion2))));
-  }
-
-  /**
-   * Returns false if a newer connection of the verified {@code producer} has committed offsets on
-   * this broker. A late request of an abandoned one would otherwise join the next transaction.
-   */
-  public boolean admitOffsetConnection(TransactionalProducer producer, long connectionStartNanos) {
-    Long newestNanos = offsetConnectionsByProducerId.findValue(producer.producerId());
-    if (newestNanos != null && connectionStartNanos - newestNanos < 0) {
-      return false;
-    }
-    offsetConnectionsByProducerId.putValue(producer.producerId(), connectionStartNanos);
-    return true;
+        Result.forwardFailure(
+            callback,
+            state -> {
+              IdState.Transition<OffsetAdmission> outcome = transition.apply(state);
+              if (outcome.state().equals(state)) {
+                callback.accept(outcome.result());
+              } else {
+                updateState(producer, transition, callback);
+              }
+            }));
   }
 
   /** As {@link TransactionResolver#resolveOutcome}, but {@code callback} may run inline. */
@@ -320,10 +307,10 @@ public final class TransactionCoordinator {
     return selector;
   }
 
-  private void updateState(
+  private <T> void updateState(
       TransactionalProducer producer,
-      Function<IdState, IdState.Transition<NumberCheck>> transition,
-      Consumer<Result<NumberCheck>> callback) {
+      Function<IdState, IdState.Transition<T>> transition,
+      Consumer<Result<T>> callback) {
     ids.updateState(
         producer.transactionalId(),
         transition,

@@ -45,17 +45,13 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
         ListGroupsRequest.class,
         _ -> new GroupAdminHandler(groups)::listGroups);
     // Version 6 replaces topic names with ids.
-    registerApi(
+    registry.registerApi(
         ApiKeys.TXN_OFFSET_COMMIT,
         5,
         TxnOffsetCommitRequest.class,
         call ->
-            new TransactionOffsetHandler(
-                    context.broker(),
-                    call.getConnection().getProfile(),
-                    call.getConnection().getStartNanos(),
-                    createCloser(call))
-                ::commitOffsets);
+            recordRequest(call)
+                .runAfterCommits(new TransactionOffsetHandler(context, call)::commitOffsets));
     registerCoordinatorApi(ApiKeys.JOIN_GROUP, 9);
     registerCoordinatorApi(ApiKeys.SYNC_GROUP, 5);
     registerCoordinatorApi(ApiKeys.LEAVE_GROUP, 5);
@@ -257,8 +253,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
 
   private <R extends AbstractRequest> void dispatchCall(
       KafkaCall<R> call, Class<R> requestClass, Handler<R> handler) {
-    ConnectionMember.getMember(call).recordRequest(call);
-    CommitBarrier barrier = call.getConnection().getState(CommitBarrier.class, CommitBarrier::new);
+    CommitBarrier barrier = recordRequest(call);
     if (call.getRequest() instanceof OffsetCommitRequest commit) {
       barrier.beginCommit();
       call.getConnection()
@@ -275,6 +270,12 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
     } else {
       barrier.runAfterCommits(() -> runHandler(call.getRequest(), handler, call::sendResponse));
     }
+  }
+
+  /** Returns the barrier that orders {@code call} among its connection's commits. */
+  private static CommitBarrier recordRequest(KafkaCall<?> call) {
+    ConnectionMember.getMember(call).recordRequest(call);
+    return call.getConnection().getState(CommitBarrier.class, CommitBarrier::new);
   }
 
   private <R extends AbstractRequest> void runHandler(

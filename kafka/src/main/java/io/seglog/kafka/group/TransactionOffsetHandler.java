@@ -1,15 +1,20 @@
 package io.seglog.kafka.group;
 
-import io.seglog.kafka.cluster.BrokerServices;
+import io.seglog.groups.GroupService;
+import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.kafka.cluster.KafkaErrors;
 import io.seglog.kafka.connection.ClientProfile;
+import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.transaction.ConnectionNumbers;
+import io.seglog.kafka.transaction.NumberedRequest;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.TopicOffsets;
+import io.seglog.transactions.NumberCheck;
+import io.seglog.transactions.OffsetAdmission;
 import io.seglog.transactions.TransactionalProducer;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
@@ -21,26 +26,79 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
-/** TxnOffsetCommit, which stores pending offsets. Confined to the control loop. */
-record TransactionOffsetHandler(
-    BrokerServices broker,
-    ClientProfile profile,
-    long connectionStartNanos,
-    Runnable connectionCloser) {
+/** One TxnOffsetCommit, which stores pending offsets. Confined to the connection's loop. */
+final class TransactionOffsetHandler {
   private static final int FIRST_VERSION_2_REQUEST = 5;
 
-  void commitOffsets(TxnOffsetCommitRequest request, Consumer<Result<ApiMessage>> callback) {
-    Consumer<Result<GroupOffsetsResponse>> respond =
-        result -> callback.accept(Result.ofValue(createResponse(request.data(), result)));
-    if (profile.failsOnRetriableTransactionError()) {
-      new CoordinatorRetries<GroupOffsetsResponse>(
-              broker.groups(),
-              done -> runAttempt(request, done),
-              TransactionOffsetHandler::isRetryable)
-          .sendRequest(respond);
-    } else {
-      runAttempt(request, respond);
-    }
+  private final AdapterContext context;
+  private final KafkaCall<TxnOffsetCommitRequest> call;
+  private final TxnOffsetCommitRequestData request;
+  private final TransactionalProducer producer;
+  private final NumberedRequest admission;
+
+  /** The register's last answer. */
+  private PendingOffsets transaction = PendingOffsets.getDefaultInstance();
+
+  TransactionOffsetHandler(AdapterContext context, KafkaCall<TxnOffsetCommitRequest> call) {
+    this.context = context;
+    this.call = call;
+    request = call.getRequest().data();
+    producer =
+        new TransactionalProducer(
+            request.transactionalId(), request.producerId(), request.producerEpoch());
+    admission =
+        new NumberedRequest(
+            context,
+            call,
+            ConnectionNumbers.Key.ofOffsets(producer, request.groupId()),
+            this::requestAdmission,
+            Result.forwardFailure(this::sendResponse, _ -> storeOffsets()));
+  }
+
+  void commitOffsets() {
+    admission.sendRequest();
+  }
+
+  private void requestAdmission(long connectionNumber, Consumer<Result<NumberCheck>> callback) {
+    boolean isVersion2 = call.getVersion() >= FIRST_VERSION_2_REQUEST;
+    context.<Result<OffsetAdmission>>callControlLoop(
+        done ->
+            context
+                .broker()
+                .transactions()
+                .admitOffsets(producer, connectionNumber, request.groupId(), isVersion2, done),
+        Result.forwardFailure(
+            callback,
+            answer -> {
+              transaction = answer.transaction();
+              callback.accept(Result.ofValue(answer.toNumberCheck()));
+            }));
+  }
+
+  /** A retry keeps the transaction that has admitted the request. */
+  private void storeOffsets() {
+    ClientProfile profile = call.getConnection().getProfile();
+    GroupService groups = context.broker().groups();
+    GroupCommitRequest commit = createCommit(request, transaction);
+    context.<Result<GroupOffsetsResponse>>callControlLoop(
+        respond -> {
+          if (profile.failsOnRetriableTransactionError()) {
+            new CoordinatorRetries<GroupOffsetsResponse>(
+                    groups,
+                    done -> groups.commitOffsets(commit, done),
+                    TransactionOffsetHandler::isRetryable)
+                .sendRequest(respond);
+          } else if (profile.usesGateway()) {
+            groups.commitOffsets(commit, respond);
+          } else {
+            groups.getLocalCoordinator().commitOffsets(commit, respond);
+          }
+        },
+        this::sendResponse);
+  }
+
+  private void sendResponse(Result<GroupOffsetsResponse> result) {
+    call.sendResponse(createResponse(request, result));
   }
 
   private static boolean isRetryable(Result<GroupOffsetsResponse> result) {
@@ -48,39 +106,6 @@ record TransactionOffsetHandler(
         ? Failures.isRetryable(result.getFailure())
         : result.getValue().getTopicsList().stream()
             .anyMatch(topic -> topic.hasFailure() && Failures.isRetryable(topic.getFailure()));
-  }
-
-  private void runAttempt(
-      TxnOffsetCommitRequest request, Consumer<Result<GroupOffsetsResponse>> callback) {
-    TxnOffsetCommitRequestData data = request.data();
-    var producer =
-        new TransactionalProducer(data.transactionalId(), data.producerId(), data.producerEpoch());
-    boolean isVersion2 = request.version() >= FIRST_VERSION_2_REQUEST;
-    broker
-        .transactions()
-        .findOffsetTransaction(
-            producer,
-            data.groupId(),
-            isVersion2,
-            Result.forwardFailure(
-                callback,
-                transaction -> {
-                  GroupCommitRequest commit = createCommit(data, transaction);
-                  if (!broker
-                      .transactions()
-                      .admitOffsetConnection(producer, connectionStartNanos)) {
-                    // Only a client that still waits repeats the request, on a new connection.
-                    connectionCloser.run();
-                    callback.accept(
-                        Result.ofFailure(
-                            ErrorCode.NOT_COORDINATOR,
-                            "a newer connection of the producer has committed offsets"));
-                  } else if (profile.usesGateway()) {
-                    broker.groups().commitOffsets(commit, callback);
-                  } else {
-                    broker.groups().getLocalCoordinator().commitOffsets(commit, callback);
-                  }
-                }));
   }
 
   private static GroupCommitRequest createCommit(

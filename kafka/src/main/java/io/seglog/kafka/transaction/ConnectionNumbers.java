@@ -1,37 +1,50 @@
 package io.seglog.kafka.transaction;
 
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.protocol.TopicNames;
 import io.seglog.transactions.NumberCheck;
 import io.seglog.transactions.TransactionalProducer;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
 /**
- * The transaction that a connection's next version 1 request means, per producer. An entry exists
- * only for an identity that its register has confirmed. An eviction costs the client one retry.
+ * The numbers that registers have given to a connection. An entry exists only for an identity that
+ * its register has confirmed. An eviction costs the client one retry.
  */
-final class ConnectionNumbers {
-  private static final int MAX_PRODUCER_COUNT = 32;
+public final class ConnectionNumbers {
+  private static final int MAX_ENTRY_COUNT = 64;
 
-  private record Entry(short epoch, long number) {}
+  /** Selects one number of a connection. */
+  public sealed interface Key {
+    /** The transaction that the producer's next version 1 request means. */
+    static Key ofProducer(TransactionalProducer producer) {
+      return new ProducerKey(producer.producerId(), producer.epoch());
+    }
 
-  private final SequencedMap<Long, Entry> entriesByProducerId = new LinkedHashMap<>(2);
+    /** The connection's number among those that have sent the producer's offsets for a group. */
+    static Key ofOffsets(TransactionalProducer producer, String group) {
+      return new OffsetKey(producer.producerId(), TopicNames.hashName(group));
+    }
+  }
+
+  private record ProducerKey(long producerId, short epoch) implements Key {}
+
+  private record OffsetKey(long producerId, int groupHash) implements Key {}
+
+  private final SequencedMap<Key, Long> numbersByKey = new LinkedHashMap<>(2);
 
   static ConnectionNumbers getNumbers(KafkaCall<?> call) {
     return call.getConnection().getState(ConnectionNumbers.class, _ -> new ConnectionNumbers());
   }
 
-  long getNumber(TransactionalProducer producer) {
-    Entry entry = entriesByProducerId.get(producer.producerId());
-    return entry == null || entry.epoch() != producer.epoch()
-        ? NumberCheck.NO_NUMBER
-        : entry.number();
+  long getNumber(Key key) {
+    return numbersByKey.getOrDefault(key, NumberCheck.NO_NUMBER);
   }
 
-  void setNumber(TransactionalProducer producer, long number) {
-    entriesByProducerId.putLast(producer.producerId(), new Entry(producer.epoch(), number));
-    if (entriesByProducerId.size() > MAX_PRODUCER_COUNT) {
-      entriesByProducerId.pollFirstEntry();
+  void setNumber(Key key, long number) {
+    numbersByKey.putLast(key, number);
+    if (numbersByKey.size() > MAX_ENTRY_COUNT) {
+      numbersByKey.pollFirstEntry();
     }
   }
 }

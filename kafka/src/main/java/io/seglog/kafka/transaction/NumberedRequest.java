@@ -7,7 +7,6 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.transactions.NumberCheck;
-import io.seglog.transactions.TransactionalProducer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -15,7 +14,7 @@ import java.util.function.Consumer;
  * A request that takes effect only with the number that its connection had when it arrived. After a
  * mismatch a live client repeats it, and an abandoned connection cannot.
  */
-final class NumberedRequest {
+public final class NumberedRequest {
   /** Below the request timeout of KafkaJS. */
   private static final long RETRY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -23,16 +22,15 @@ final class NumberedRequest {
 
   private static final Failure MISMATCH =
       Failures.create(
-          ErrorCode.COORDINATOR_LOADING,
-          "the connection's transaction number was not the expected one");
+          ErrorCode.COORDINATOR_LOADING, "the connection's number was not the expected one");
 
-  interface Attempt {
+  public interface Attempt {
     void runAttempt(long connectionNumber, Consumer<Result<NumberCheck>> callback);
   }
 
   private final AdapterContext context;
   private final KafkaCall<?> call;
-  private final TransactionalProducer producer;
+  private final ConnectionNumbers.Key key;
   private final Attempt attempt;
   private final Consumer<Result<Long>> callback;
   private final long startNanos;
@@ -41,23 +39,23 @@ final class NumberedRequest {
   private boolean hasTakenExpectedNumber;
 
   /** {@code callback} gets the connection's next number. */
-  NumberedRequest(
+  public NumberedRequest(
       AdapterContext context,
       KafkaCall<?> call,
-      TransactionalProducer producer,
+      ConnectionNumbers.Key key,
       Attempt attempt,
       Consumer<Result<Long>> callback) {
     this.context = context;
     this.call = call;
-    this.producer = producer;
+    this.key = key;
     this.attempt = attempt;
     this.callback = callback;
     startNanos = context.getNanoTime();
     isRetriedByBroker = call.getConnection().getProfile().failsOnRetriableTransactionError();
-    number = ConnectionNumbers.getNumbers(call).getNumber(producer);
+    number = ConnectionNumbers.getNumbers(call).getNumber(key);
   }
 
-  void sendRequest() {
+  public void sendRequest() {
     attempt.runAttempt(number, this::handleResult);
   }
 
@@ -75,7 +73,7 @@ final class NumberedRequest {
       return;
     }
     number = result.getValue().nextNumber();
-    ConnectionNumbers.getNumbers(call).setNumber(producer, number);
+    ConnectionNumbers.getNumbers(call).setNumber(key, number);
     if (result.getValue().isApplied()) {
       callback.accept(Result.ofValue(number));
     } else if (mayRetry && !hasTakenExpectedNumber) {

@@ -88,7 +88,12 @@ public final class PartitionAddition {
   }
 
   private void addPartitions() {
-    new NumberedRequest(context, call, producer, this::runAttempt, this::sendResponse)
+    new NumberedRequest(
+            context,
+            call,
+            ConnectionNumbers.Key.ofProducer(producer),
+            this::runAttempt,
+            this::sendResponse)
         .sendRequest();
   }
 

@@ -81,7 +81,8 @@ public record TransactionHandler(AdapterContext context) {
             return;
           }
           TransactionalProducer producer = result.getValue();
-          ConnectionNumbers.getNumbers(call).setNumber(producer, producer.computeNumber());
+          ConnectionNumbers.getNumbers(call)
+              .setNumber(ConnectionNumbers.Key.ofProducer(producer), producer.computeNumber());
           call.sendResponse(
               new InitProducerIdResponseData()
                   .setProducerId(producer.producerId())
@@ -133,7 +134,7 @@ public record TransactionHandler(AdapterContext context) {
     new NumberedRequest(
             context,
             call,
-            producer,
+            ConnectionNumbers.Key.ofProducer(producer),
             (number, callback) ->
                 context.callControlLoop(done -> attempt.runAttempt(number, done), callback),
             result -> {

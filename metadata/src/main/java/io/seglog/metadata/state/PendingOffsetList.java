@@ -77,12 +77,24 @@ final class PendingOffsetList {
                 writes.stream().flatMap(write -> write.getOffsetsList().stream()).toList())));
   }
 
-  /** Ignores a transaction that has ended, whose commit would restore older offsets. */
+  /**
+   * Ignores a transaction that has ended, and the ranges that it has written on a later connection.
+   * Their commit would restore older offsets.
+   */
   void addWrite(PendingOffsets write) {
     TransactionKey transaction = write.getTransaction();
-    if (write.getOffsetsCount() > 0 && !hasEnded(transaction)) {
-      removeRanges(write.getOffsetsList(), writes.size(), transaction::equals);
-      appendWrite(write);
+    Set<Integer> supersededIndexes =
+        collectRangeIndexes(
+            writes.stream()
+                .filter(other ->
+                    other.getConnectionNumber() > write.getConnectionNumber()
+                        && other.getTransaction().equals(transaction))
+                .flatMap(other -> other.getOffsetsList().stream())
+                .toList());
+    List<CommittedOffset> offsets = listOtherOffsets(write, supersededIndexes);
+    if (!offsets.isEmpty() && !hasEnded(transaction)) {
+      removeRanges(offsets, writes.size(), transaction::equals);
+      appendWrite(write.toBuilder().clearOffsets().addAllOffsets(offsets).build());
     }
   }
 
@@ -153,10 +165,7 @@ final class PendingOffsetList {
       if (!selector.test(write.getTransaction())) {
         continue;
       }
-      List<CommittedOffset> remaining =
-          write.getOffsetsList().stream()
-              .filter(offset -> !rangeIndexes.contains(offset.getRangeIndex()))
-              .toList();
+      List<CommittedOffset> remaining = listOtherOffsets(write, rangeIndexes);
       if (remaining.isEmpty()) {
         writeBytes -= estimateSizeBytes(writes.remove(index));
       } else if (remaining.size() < write.getOffsetsCount()) {
@@ -164,6 +173,13 @@ final class PendingOffsetList {
         writeBytes += estimateSizeBytes(writes.get(index)) - estimateSizeBytes(write);
       }
     }
+  }
+
+  private static List<CommittedOffset> listOtherOffsets(
+      PendingOffsets write, Set<Integer> rangeIndexes) {
+    return write.getOffsetsList().stream()
+        .filter(offset -> !rangeIndexes.contains(offset.getRangeIndex()))
+        .toList();
   }
 
   private static Set<Integer> collectRangeIndexes(List<CommittedOffset> offsets) {

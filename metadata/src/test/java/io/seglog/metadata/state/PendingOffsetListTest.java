@@ -25,6 +25,18 @@ class PendingOffsetListTest {
         .isEqualTo(later.getOffsetsList());
   }
 
+  @Test
+  void lateWriteOfEarlierConnectionDoesNotSupersedeLaterOneOfSameTransaction() {
+    PendingOffsets later = createWrite(1, 200).toBuilder().setConnectionNumber(2).build();
+    var otherRange = CommittedOffset.newBuilder().setRangeIndex(1).setOffset(5).build();
+    pending.addWrite(later);
+    pending.addWrite(
+        createWrite(1, 100).toBuilder().addOffsets(otherRange).setConnectionNumber(1).build());
+
+    assertThat(pending.endTransaction(later.getTransaction(), /* commits= */ true))
+        .containsExactly(later.getOffsets(0), otherRange);
+  }
+
   private static PendingOffsets createWrite(long number, long offset) {
     return PendingOffsets.newBuilder()
         .setTransaction(TransactionKey.newBuilder().setProducerId(7).setNumber(number))

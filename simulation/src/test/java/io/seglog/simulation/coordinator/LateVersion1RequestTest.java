@@ -1,14 +1,20 @@
 package io.seglog.simulation.coordinator;
 
+import static java.util.function.Predicate.not;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.Isolation;
 import io.seglog.runtime.config.Settings;
+import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.coordinator.WireProducer.DelayedRequest;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 
 /** A version 1 request names no transaction, but must affect only its own. */
@@ -60,11 +66,133 @@ final class LateVersion1RequestTest {
   }
 
   @Test
+  void lateOffsetsOnFormerCoordinatorDoNotJoinNextTransaction() {
+    SimulatedBroker coordinator = findGroupCoordinator();
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+    var lateRequest =
+        new DelayedRequest(
+            cluster.connect(coordinator, SimulatedKafkaClient.JAVA),
+            producer.createOffsetRequest(probe.topic, 1),
+            3);
+    producer.delayedRequests.add(lateRequest);
+    isolateFromBrokers(coordinator);
+    producer.closeConnections();
+    producer.groupCoordinatorSelector =
+        () ->
+            cluster.retryUntilPresent(
+                () -> Optional.of(findGroupCoordinator()).filter(not(coordinator::equals)));
+    producer.coordinatorSelector = producer.groupCoordinatorSelector;
+    assertThat(producer.commitOffset(probe.topic, 1)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(producer.sendOffset(probe.topic, 2)).isEqualTo(NONE);
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.shards.runSeconds(10);
+
+    deliverDelayedRequest();
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @Test
+  void lateOffsetsOfAbortedTransactionDoNotJoinNextOneBeforeItsOwn() {
+    var other = new RangeProbe(cluster, "other", Map.of());
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+    SimulatedKafkaClient connection =
+        cluster.connect(findGroupCoordinator(), SimulatedKafkaClient.JAVA);
+    connection.callApi(producer.createOffsetRequest(probe.topic, 8), 3);
+    producer.delayedRequests.add(
+        new DelayedRequest(connection, producer.createOffsetRequest(probe.topic, 9), 3));
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+
+    deliverDelayedRequest();
+
+    assertThat(producer.commitOffset(other.topic, 2)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(-1L);
+  }
+
+  @Test
+  void offsetsThatIsolatedBrokerHeldDoNotJoinNextTransaction() {
+    SimulatedBroker isolated = findGroupCoordinator();
+    SimulatedKafkaClient connection = cluster.connect(isolated, SimulatedKafkaClient.JAVA);
+    producer.closeConnections();
+    producer.coordinatorSelector = () -> listOtherBrokers(isolated).getFirst();
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+    isolateFromBrokers(isolated);
+    connection.sendRequest(producer.createOffsetRequest(probe.topic, 9), 3);
+    cluster.shards.runSeconds(2);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.shards.runSeconds(10);
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(-1L);
+  }
+
+  @Test
+  void lateOffsetsOnFormerGatewayDoNotJoinNextTransaction() {
+    WireProducer kafkaJs = WireProducer.startProducer(cluster, "kafkajs", Protocol.KAFKAJS);
+    assertThat(kafkaJs.sendOffset(probe.topic, 1)).isEqualTo(NONE);
+    assertThat(kafkaJs.endTransaction(true)).isEqualTo(NONE);
+    assertThat(kafkaJs.sendOffset(probe.topic, 2)).isEqualTo(NONE);
+    SimulatedBroker gateway = cluster.drawBroker();
+    SimulatedKafkaClient connection = cluster.connect(gateway, "kafkajs");
+    isolateFromBrokers(gateway);
+    connection.sendRequest(kafkaJs.createOffsetRequest(probe.topic, 1), 3);
+    cluster.shards.runSeconds(1);
+    connection.close();
+
+    cluster.simulator.getNetwork().healPartitions();
+    cluster.shards.runSeconds(10);
+
+    assertThat(kafkaJs.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @Test
+  void offsetsNeedNoRepetitionWhileConnectionAndCommitsContinue() {
+    SimulatedKafkaClient connection =
+        cluster.connect(findGroupCoordinator(), SimulatedKafkaClient.JAVA);
+    for (int offset = 1; offset <= 3; offset++) {
+      assertThat(producer.addGroup()).isEqualTo(NONE);
+      assertThat(
+              ProducerRequests.readError(
+                  connection.callApi(producer.createOffsetRequest(probe.topic, offset), 3)))
+          .isEqualTo(NONE);
+      assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    }
+  }
+
+  @Test
   void refusesRestOfTransactionAfterItsTimeout() {
     assertThat(producer.sendValue(probe.topic, "aborted")).isEqualTo(NONE);
     cluster.shards.runSeconds(75);
 
     assertThat(producer.addPartition(probe.topic)).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  /** Clients still reach {@code broker}. */
+  private void isolateFromBrokers(SimulatedBroker broker) {
+    cluster
+        .simulator
+        .getNetwork()
+        .partitionHosts(
+            List.of(broker.getMachine().getHostName()),
+            listOtherBrokers(broker).stream()
+                .map(other -> other.getMachine().getHostName())
+                .toList());
+  }
+
+  private List<SimulatedBroker> listOtherBrokers(SimulatedBroker broker) {
+    return cluster.shards.cluster.getBrokers().stream().filter(not(broker::equals)).toList();
+  }
+
+  private SimulatedBroker findGroupCoordinator() {
+    return cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
   }
 
   private void deliverDelayedRequest() {

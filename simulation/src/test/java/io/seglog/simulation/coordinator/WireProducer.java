@@ -45,6 +45,9 @@ final class WireProducer extends ProducerRequests {
   /** Selects the broker of a new connection to the transaction coordinator. */
   Supplier<SimulatedBroker> coordinatorSelector;
 
+  /** Selects the broker of a new connection to the group coordinator. */
+  Supplier<SimulatedBroker> groupCoordinatorSelector;
+
   private final TransactionCluster cluster;
   private final Map<String, SimulatedKafkaClient> connectionsByTarget = new HashMap<>();
   private final Map<String, SimulatedBroker> brokersByTarget = new HashMap<>();
@@ -53,6 +56,10 @@ final class WireProducer extends ProducerRequests {
     super(id, protocol);
     this.cluster = cluster;
     coordinatorSelector = () -> cluster.findCoordinator(CoordinatorType.TRANSACTION, id);
+    groupCoordinatorSelector =
+        protocol == Protocol.KAFKAJS
+            ? cluster::drawBroker
+            : () -> cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
   }
 
   static WireProducer startProducer(TransactionCluster cluster, String id, Protocol protocol) {
@@ -115,10 +122,7 @@ final class WireProducer extends ProducerRequests {
     return readError(
         callTarget(
             "group coordinator",
-            () ->
-                protocol == Protocol.KAFKAJS
-                    ? cluster.drawBroker()
-                    : cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP),
+            groupCoordinatorSelector,
             createOffsetRequest(topic, offset),
             getEndVersion()));
   }
