@@ -128,7 +128,7 @@ Each file records one decision or check: the problem, the options with their num
 ## Checks
 
 - [Ending the list of known losses](known-losses.md)
-- [The promises after the known losses were closed](promises-checked-0.4.md)
+- [The promises of 0.4, as a model-run check found them](promises-checked-0.4.md)
 - [Leads that nobody has confirmed](open-leads.md)
 - [The simulator](simulator.md)
 - [Faults on real processes](fault-suite.md)
