@@ -23,7 +23,7 @@ io_uring was not tried, because container runtimes block it by default.
 **This is a trade-off.** Every byte saves three writes and about 7 ns, and a cold read of it costs up to 1 ns more.
 
 The appends' CPU time of the first row includes the sorting. Without it, alternating runs on an idle host had 10.9 to 11.8 ns for 0.3 and 10.5 to 12.1 ns now.
-[Performance](../docs/operating/performance.md#kafkas-java-client) has the other figures of those runs.
+[The first comparisons](cost-of-0.4.md#kafkas-java-client) have the other figures of those runs.
 
 ## Saturation
 

@@ -1,7 +1,7 @@
 # Where a broker's CPU time goes, and what lowered it
 
 The targets are half of 0.3's CPU time per record on `teams`, and for small nodes 13% of a core at 1,700 records/s, 0.75 ms for a lone record, and a p99 of 50 ms with 100 of them on 32 cores.
-[The performance page](../docs/operating/performance.md#small-nodes) has the alternating runs against 0.3.
+[The first comparisons](cost-of-0.4.md#small-nodes) have the alternating runs against 0.3.
 
 ## Method
 

@@ -2,9 +2,9 @@
 
 ## Problem
 
-The aims are ratios, so all systems must run on the same cores under the same verifying generator. The results are in
-[docs/comparison.md](../docs/operating/comparison.md), the phases of the first searches are in [peer-comparison.csv](peer-comparison.csv), and the
-points of the current plot are in [peer-comparison-main.csv](peer-comparison-main.csv). The sections up to "Tuning the peers" describe the first attempt.
+The aims are ratios, so all systems must run on the same cores under the same verifying generator. The current results are in the
+[comparison](../docs/operating/comparison.md), the phases of the first searches are in [peer-comparison.csv](peer-comparison.csv), and the
+points of the plot of release 0.1 are in [peer-comparison-main.csv](peer-comparison-main.csv). The sections up to "Tuning the peers" describe the first attempt.
 
 ## What failed
 
@@ -81,3 +81,70 @@ the rate fell to 440 to 480 MB/s after 11 to 14 GB of writes. **The search still
 1,150,000, the confirmation then triggers the throttle, and the next several confirmations fail while it lasts. With Kafka's client, searches ended at 60,000
 to 218,000, although a fixed 450,000 held for 60 s on another host ([kafka-speed.md](kafka-speed.md)). Waiting for the disk between confirmations, or searching
 upward again after one passes, was not tried.
+
+## The peers beside release 0.2
+
+Seglog's [runs](single-machine-runs.md#release-01-against-02) were separate from these, and had other durations.
+
+### Method
+
+```sh
+bin/compare --systems kafka,kafka-fsync,pulsar -- --warmup 30s --saturation-duration 12s --trial-duration 3s --duration 10s
+```
+
+Each system has six nodes of two pinned cores and stores three replicas, on an otherwise idle virtual machine with 32 AMD EPYC vCPUs and
+one disk. The [load generator](../docs/operating/benchmarking.md) has the other 20 cores, and found no violation in these runs. The peers alternated on one machine.
+Kafka's runs on `main` and `many-topics` add `-w saturation.backlog=500000`. Add `seglog` to `--systems` to run it beside them.
+
+- **Sustained:** acknowledgement p99 at most 25 ms and end-to-end p99 at most 100 ms, held for 10 s.
+- **Best trial:** the highest rate that met those limits for 2 s in any run. It shows what a peer could sustain without its pauses.
+- **Peak:** the faster of the two closed-loop phases, without a latency limit.
+
+### Results
+
+Rates are records/s. Three runs show the median and the range.
+
+| Workload | System | Runs | Sustained | Best trial | Peak |
+|---|---|---|---|---|---|
+| `main` | Pulsar, fsync | 3 | 11,800 (11,400 to 12,500) | 17,000 | 81,000 (73,000 to 93,000) |
+| | Kafka, no fsync | 2 | None: p99 is 84 and 89 ms at 500 | None | 33,000 and 39,000 |
+| `many-topics` | Pulsar, fsync | 3 | 15,200 (11,600 to 21,900) | 26,000 | 124,000 (105,000 to 133,000) |
+| | Kafka, no fsync | 2 | 1,800 and 2,100 | 3,100 | 271,000 and 284,000 |
+| | Kafka, fsync | 1 | 1,400 | 1,400 | 60,000 |
+| `few-topics` | Pulsar, fsync | 2 | 11,000 and 27,000 | 63,000 | 293,000 in both |
+| | Kafka, no fsync | 3 | 226,000 (158,000 to 243,000) | 498,000 | 676,000 (622,000 to 778,000) |
+| | Kafka, fsync | 2 | 1,600 and 1,900 | 2,200 | 521,000 and 539,000 |
+
+Kafka with fsync was not run on `main`.
+
+### Fixed rates
+
+A pause can end a search too low, so each peer also ran once at fixed rates, for 15 s each: `bin/compare --rounds 1 --systems S --workloads W -- --warmup 30s --duration 15s --rate A,B,C`.
+None met 25 ms.
+
+| Workload | System | Records/s | Acknowledgement p99, ms |
+|---|---|---|---|
+| `main` | Pulsar, fsync | 10,000; 20,000; 40,000 | 31; 57; 963 |
+| | Kafka, no fsync | 1,000; 3,000; 10,000 | 248; 238; 377 |
+| `many-topics` | Pulsar, fsync | 20,000; 40,000; 80,000 | 58; 381; 2,556 |
+| | Kafka, no fsync | 3,000; 10,000; 30,000 | 60; 76; 111 |
+| `few-topics` | Pulsar, fsync | 30,000; 60,000; 120,000 | 73; 553; 6,226 |
+| | Kafka, no fsync | 200,000; 300,000; 400,000 | 37; 54; 56 |
+
+### Limits of these figures
+
+- Kafka's search on `few-topics` was bounded by the disk.
+- **Kafka's client nearly exhausts the generator** on `main` (18 of 20 cores from 5,000 records/s on) and uses 14 to 16 cores on
+  `many-topics` at 50,000, against either server. Those latencies include queueing in the client.
+- Single runs with another generator on the same kind of host gave Kafka higher peaks: 114,000 on `main`, 330,000 on `many-topics` and
+  1,074,000 on `few-topics`. Pulsar sustained 25,000 on `many-topics` and 40,000 on `few-topics` there.
+
+### Rolls and retention
+
+| System | `main` and `many-topics` | `few-topics` |
+|---|---|---|
+| Seglog | Rolls by size and every 6 s; deletes 3 s later. The fixed-rate run of `main` deletes nothing. | Rolls at 64 MiB; deletes 5 s later |
+| Kafka | Rolls by size only, because each roll creates files; deletes 60 s later | As Seglog, checked every 5 s |
+| Pulsar | Keeps its default ledger rollover, which a run is too short to reach | The same |
+
+The peers thus do less work for rolls, but write more distinct blocks, which this disk penalizes at their peak rates.

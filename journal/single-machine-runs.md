@@ -1,12 +1,29 @@
 # Runs on one machine
 
-[docs/performance.md](../docs/operating/performance.md) has the current figures and their commands. This file has the runs behind them, including
-the discarded ones, and the tables of release 0.1 (`901cf7b`), which were not measured again.
+[docs/performance.md](../docs/operating/performance.md) has the current figures. This file has the runs of releases 0.1 (`901cf7b`) and 0.2, including the discarded ones.
 
 ## Release 0.1 against 0.2
 
 Three series, each on a fresh 32-vCPU virtual machine, alternated `901cf7b` with the commit named below. Figures are in run order, and latencies in ms.
 No run had a violation or a failed append, and none was discarded.
+
+```sh
+run_bench() { bin/seglog bench --brokers 6 --cores-per-broker 2 --workload "$@"; }
+keep_records=(-w topic.config.retention.ms=-1 -w topic.config.segment.ms=3600000 -w hottest.segment.size=0)
+
+run_bench main "${keep_records[@]}" --rate 150000 --warmup 15s --duration 25s
+run_bench main "${keep_records[@]}" --rate 150000 --warmup 12s --duration 6s --timeout 60s --rack-fault kill  # or stop
+run_bench main "${keep_records[@]}" --rate 150000 --warmup 15s --duration 6s --create-topics 5000
+run_bench many-topics --rate 50000 --warmup 12s --duration 5s
+run_bench many-topics --rate 50000 --warmup 60s --duration 5s --kafka --kafka-property=batch.size=111848 \
+  --kafka-property=max.in.flight.requests.per.connection=1 --kafka-property=max.request.size=8388608
+run_bench many-topics --saturate --warmup 10s --duration 5s
+run_bench few-topics --saturate --warmup 8s --duration 5s
+run_bench few-topics --saturate --warmup 8s --duration 5s -w hottest.segment.size=16MiB -w topic.config.retention.ms=2000
+```
+
+The command-line rows time `seglog produce TOPIC < FILE` and `seglog consume TOPIC --from-beginning --until-end`, including the JVM's start, after two
+untimed calls of each. They use a topic of one range on the default three brokers, and random lines of 200 characters. The output equaled the input.
 
 | Run and commit | Figure | `901cf7b` | That commit |
 |---|---|---|---|
@@ -93,7 +110,7 @@ measurement at a fixed rate on an idle machine, not repeated here, it held 150,0
 Three later runs of that command on a machine with 0.4 to 5 cores of steal time held the rate too, with a p99 of 45, 96 and 69 ms on 6.2 to 7.3 cores.
 
 To see whether the search also understated the peers, each ran once at three fixed rates of 15 s, after a 30 s warm-up at the highest. The table is in
-[docs/comparison.md](../docs/operating/comparison.md#fixed-rates). No peer met 25 ms at any of them, including Pulsar at 10,000 records/s on `main` and Kafka at 200,000 on
+[peer-comparison.md](peer-comparison.md#fixed-rates). No peer met 25 ms at any of them, including Pulsar at 10,000 records/s on `main` and Kafka at 200,000 on
 `few-topics`, which are below their searched rates. So the search did not understate them as it did the baseline. Kafka's p99 on `few-topics` is nearly flat from 200,000 to 400,000,
 though, so its sustained rate there says more about its pauses than about its capacity. The runs of `main` and `many-topics` had up to 3.8 cores of steal time.
 
