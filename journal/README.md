@@ -124,6 +124,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Cold starts, rack loss, stampedes and overload on busy hosts](failures-at-scale.md)
 - [What the fixes of 0.3 cost in speed](cost-of-0.3.md)
 - [The first comparisons of 0.4 with 0.3](cost-of-0.4.md)
+- [The runs behind the figures of release 0.4](release-0.4-runs.md)
 
 ## Checks
 
