@@ -96,7 +96,10 @@ final class DifferentialClient implements AutoCloseable {
           || Collections.disjoint(summary.getErrors(), RETRIED_ERRORS)) {
         return summary;
       }
-      brokerIndex = (brokerIndex + 1) % brokers.size();
+      // After this error, Kafka's clients repeat the request on the same connection.
+      if (!summary.getErrors().contains("COORDINATOR_LOAD_IN_PROGRESS")) {
+        brokerIndex = (brokerIndex + 1) % brokers.size();
+      }
       Thread.sleep(RETRY_DELAY);
     }
   }
