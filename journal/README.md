@@ -139,6 +139,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Where the documents promised less than the requirements, or contradicted each other](promise-gaps.md)
 - [Each promise, as the model-run checks found it](promises-checked.md)
 - [The last checks of 0.3](final-checks-of-0.3.md)
+- [The last checks of 0.4](final-checks-of-0.4.md)
 - [The known defects of release 0.1, and their tests](known-defects-of-0.1.md)
 - [Reviews of the code for releases 0.2 and 0.4](code-review.md)
 - [Fault tests that were changed after they failed](eased-tests.md)
