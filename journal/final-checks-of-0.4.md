@@ -14,7 +14,16 @@ Two changes to the product follow dbe668b9: 4e35203e includes a fix of the local
 | `dev/check-group-moves` | 4e35203e | The first run had [10 results outside their limits](#group-moves), and the second none. |
 | The same with `--idle-groups 200 --idle-members 2` | 4e35203e | Passed. Each phase moved 49 groups, and disturbed none. |
 
-These checks did not include `bin/test`, sarama 1.62, the scripts' `--control` runs, simulator seeds or [power losses](power-losses-0.4.md). Only the ecosystem classes ran after 9f6f21ff.
+The [power losses](power-losses-0.4.md) and the [promises](promises-checked-0.4.md) have their own pages. Sarama 1.62 and the scripts' `--control` runs were left out. Of the checks above, only the ecosystem classes ran after 9f6f21ff.
+
+## Simulator seeds
+
+`bin/simulate --first-seed 940000001 --seeds 20000` on dbe668b9 covered 738,000 s of virtual time, and found no safety violation. **Seed 940008228 made no progress.** Of four brokers, one was lost, and two were drained at once.
+Both drains wait, and say that a broker must be added or activated, which is right. The simulated operator activates no broker while its drain is pending, as in [one seed of 0.3](final-checks-of-0.3.md).
+
+## The test command
+
+`bin/test` in a fresh clone of dbe668b9 failed one test, by [a race in `cluster add`](bugs/operator-added-broker-unknown.md), which 5c3f4a03 fixes.
 
 ## Upgrades
 
@@ -62,7 +71,7 @@ Probably a batch that had timed out in the warm-up left a gap in its range's seq
 2. On 28ff8406 without the row, the run ended before the comparison: Apache Kafka answered a case's setup with `TOPIC_ALREADY_EXISTS`. The four cores were overloaded, so its broker had probably repeated the request to its controller; that was not traced.
 3. On idle cores, `TxnOffsetCommit` got `COORDINATOR_LOAD_IN_PROGRESS` in all attempts. Since 9f6f21ff, a request on another connection must be repeated on that connection, as Kafka's clients do after this error.
    The harness changed brokers at every attempt. It now keeps its connection after this error.
-4. With both corrections, all 877 cases differed only as listed.
+4. With both corrections, which a second model has read, all 877 cases differed only as listed.
 
 ## Group moves
 
