@@ -23,7 +23,7 @@ Both drains wait, and say that a broker must be added or activated, which is rig
 
 ## The test command
 
-`bin/test` in a fresh clone of dbe668b9 failed one test, by [a race in `cluster add`](bugs/operator-added-broker-unknown.md), which 5c3f4a03 fixes.
+`bin/test` in a fresh clone of dbe668b9 failed one test, by [a race in `cluster add`](bugs/operator-added-broker-unknown.md), which 5c3f4a03 fixes. On 51b5af13 it failed because a mutation still patched the rule that 9f6f21ff had replaced; it now patches the new rule.
 
 ## Upgrades
 

@@ -62,6 +62,6 @@ Kafka's first run had 110 violations and 65,109 pending records, and a timeout e
 
 ## Wrong guesses, and what did not run
 
-- Phases of 10 s suggested that 180,000 records/s meet 25 ms. Over 60 s they do not, probably because the [disk slows down](tail-latency-causes.md). A run of 60 s at 120,000 is missing.
+- Phases of 10 s suggested that 180,000 records/s meet 25 ms. Over 60 s they do not, probably because the [disk slows down](tail-latency-causes.md). At 120,000 for 60 s, 51b5af13 had a p99 of 61, 30 and 64 ms on 4.6, 3.6 and 3.8 cores, with 7.7, 1.7 and 5.5 cores of steal time. Alternating with it, 0.3 had 71, 70 and 48 ms on 5.0, 4.7 and 5.2 cores, with 8.4, 7.0 and 1.6 stolen.
 - A warm-up of 15 s is too short for 100 small brokers on these hosts, so their figures describe a cold start.
 - The time ran out before 0.4's third rack faults, the 50 small brokers, 0.3 on `few-topics`, and the runs of both releases on three brokers. The last have [figures from earlier commits](cost-of-0.4.md).

@@ -146,13 +146,10 @@ final class ParticipantMutationTest {
         createMutation(HISTORY, "compaction/SegmentScan", "!aborts.isAborted(batch) &&", ""),
         createMutation(
             HISTORY, "read/AbortFilter", "&& batch.getBaseOffset() < abort.getValue()", ""),
-        Arguments.of(
+        createCoordinatorMutation(
             VERSION_1 + "lateOffsetsDoNotJoinNextTransaction",
-            new SourcePatch(
-                "transactions",
-                "TransactionCoordinator",
-                "connectionStartNanos - newestNanos < 0",
-                "false")),
+            "isFirstRequest, transaction.setConnectionNumber(newNumber)",
+            "true, transaction.setConnectionNumber(newNumber)"),
         createCoordinatorMutation(HISTORY, "if (connectionNumber != number)", "if (false)"),
         createCoordinatorMutation(
             VERSION_1 + "lateCommitLeavesNextTransactionOpen",
