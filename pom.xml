@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.seglog</groupId>
   <artifactId>seglog-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A streaming log with independently replicated segments and sharded Raft metadata.</description>
 

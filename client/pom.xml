@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.seglog</groupId>
     <artifactId>seglog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>seglog-client</artifactId>
   <description>Producer, consumer and admin client for the native protocol.</description>

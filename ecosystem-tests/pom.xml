@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.seglog</groupId>
     <artifactId>seglog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>seglog-ecosystem-tests</artifactId>
   <description>Runs Kafka's tools and Flink against real brokers. Not shipped.</description>

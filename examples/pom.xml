@@ -17,7 +17,7 @@
     <dependency>
       <groupId>io.seglog</groupId>
       <artifactId>seglog-client</artifactId>
-      <version>0.4.0</version>
+      <version>0.5.0</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

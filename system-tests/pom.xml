@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.seglog</groupId>
     <artifactId>seglog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>seglog-system-tests</artifactId>
   <description>Tests and fault suites on real broker processes. Not shipped.</description>

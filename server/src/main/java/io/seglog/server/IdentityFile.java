@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class IdentityFile {
   private static final String FILE_NAME = "identity";
 
-  /** Version 2 has the contents of version 1. It keeps releases before 0.4 from the directory. */
-  private static final int VERSION = 2;
+  /** All versions have the same contents. Each keeps the earlier releases from the directory. */
+  private static final int VERSION = 3;
 
   private static final int OLDEST_VERSION = 1;
   private static final String RESET_INSTRUCTION =
@@ -57,7 +57,7 @@ final class IdentityFile {
     new MirroredFile(disk, FILE_NAME, VERSION).writePayload(identity.toByteArray());
   }
 
-  /** Returns whether a release before 0.4 was the last one to use the formatted directory. */
+  /** Returns whether an earlier release was the last one to use the formatted directory. */
   static boolean isOfEarlierRelease(Disk disk) throws IOException {
     return new MirroredFile(disk, FILE_NAME, VERSION)
             .readContents(OLDEST_VERSION)

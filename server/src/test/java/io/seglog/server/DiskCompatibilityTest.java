@@ -74,7 +74,8 @@ class DiskCompatibilityTest {
     "2-release-0.1, 7",
     "3, 7",
     "3-release-0.2, 7",
-    "3-release-0.3, 7"
+    "3-release-0.3, 7",
+    "4-release-0.4, 7"
   })
   void readsAndExtendsDataOfFormat(String version, Long committedOffset, @TempDir Path directory)
       throws IOException {
@@ -100,7 +101,7 @@ class DiskCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3-release-0.2", "3-release-0.3"})
+  @ValueSource(strings = {"3-release-0.2", "3-release-0.3", "4-release-0.4"})
   void readsCompactedTopicAndClusterSettingsOfFormat(String version, @TempDir Path directory)
       throws IOException {
     extractFixture(version, directory);
@@ -131,7 +132,7 @@ class DiskCompatibilityTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = "3-release-0.3")
+  @ValueSource(strings = {"3-release-0.3", "4-release-0.4"})
   void resumesGroupThatWasRunningInFormat(String version, @TempDir Path directory)
       throws IOException {
     extractFixture(version, directory);

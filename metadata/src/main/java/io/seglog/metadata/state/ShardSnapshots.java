@@ -26,7 +26,7 @@ import java.util.function.UnaryOperator;
  */
 public final class ShardSnapshots {
   /** Each version only adds fields, so one decoder reads them all. */
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
 
   /**
    * A receiver holds each chunk as one array. With its header, an array of a whole MiB would take

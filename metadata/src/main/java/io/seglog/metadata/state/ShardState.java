@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** The replicated state of one shard. Equal sequences of commands give equal snapshots. */
 public final class ShardState {
   /** The version of {@link CommandBatch} that this release proposes. It applies lower ones too. */
-  public static final int COMMAND_VERSION = 5;
+  public static final int COMMAND_VERSION = 6;
 
   /** The first version with inherited config keys, bounded issue times and conditional growth. */
   public static final int TOPIC_RULES_COMMAND_VERSION = 4;

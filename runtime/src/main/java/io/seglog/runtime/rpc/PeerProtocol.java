@@ -6,22 +6,25 @@ import io.seglog.protocol.message.Hello;
 import io.seglog.runtime.Address;
 
 /**
- * Keeps a broker from exchanging any message with one of an earlier release. Those check no version
- * in a {@code Hello}, but refuse a negative {@code service} before they read another frame. A
- * broker therefore sends the complement of the service.
+ * Keeps a broker from exchanging any message with one of an earlier release. Those accept a later
+ * version in a {@code Hello}, but refuse an unknown {@code service} before they read another frame.
+ * A broker therefore adds an offset to the service.
  */
 public final class PeerProtocol {
-  /** The {@code Hello.peer_protocol_version} of this release. Earlier releases send none. */
-  static final int VERSION = 4;
+  /** The {@code Hello.peer_protocol_version} of this release. */
+  static final int VERSION = 5;
 
-  public static final String UPGRADE_STEP = "stop all brokers, then start them with 0.4";
+  public static final String UPGRADE_STEP = "stop all brokers, then start them with 0.5";
 
   private static final String EXPLANATION =
-      " runs a release before 0.4, which cannot form a cluster with 0.4. To upgrade, "
+      " runs a release before 0.5, which cannot form a cluster with 0.5. To upgrade, "
           + UPGRADE_STEP;
 
-  /** How every earlier release begins its refusal of a negative service. */
-  private static final String EARLIER_REFUSAL_PREFIX = "service=-";
+  /** Exceeds every service. Release 0.4 reads the sum as the complement of a negative service. */
+  private static final int SERVICE_OFFSET = 1 << 16;
+
+  /** How only the earlier releases begin their refusal of an unknown service. */
+  private static final String EARLIER_REFUSAL_PREFIX = "service=";
 
   private PeerProtocol() {}
 
@@ -29,7 +32,7 @@ public final class PeerProtocol {
   public static Hello encodeHello(Hello hello) {
     return hello.toBuilder()
         .setPeerProtocolVersion(VERSION)
-        .setService(~hello.getService())
+        .setService(hello.getService() + SERVICE_OFFSET)
         .build();
   }
 
@@ -45,7 +48,7 @@ public final class PeerProtocol {
   /** Reverses {@link #encodeHello}, and returns any other {@code hello} as it is. */
   static Hello decodeHello(Hello hello) {
     return hello.hasBroker() && !isEarlierRelease(hello)
-        ? hello.toBuilder().setService(~hello.getService()).build()
+        ? hello.toBuilder().setService(hello.getService() - SERVICE_OFFSET).build()
         : hello;
   }
 

@@ -151,7 +151,8 @@ public final class RpcAcceptor {
         // Retryable: the sender may know this address from before the data directory was replaced.
         refuseConnection(
             ErrorCode.UNREACHABLE,
-            "service=%d is outside [0, %d)".formatted(hello.getService(), nodesByService.size()));
+            "the requested service=%d is outside [0, %d)"
+                .formatted(hello.getService(), nodesByService.size()));
       } else if (hello.hasReverseToken()
           && (reverseConnector == null || !reverseConnector.isAwaited(hello))) {
         refuseConnection(ErrorCode.UNREACHABLE, "no channel waits for this reverse connection");

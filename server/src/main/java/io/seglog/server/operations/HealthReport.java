@@ -219,8 +219,8 @@ final class HealthReport {
         member ->
             member.liveness() != Liveness.ALIVE
                 && refusedBrokers.containsBroker(member.getBrokerId()),
-        "brokers that are refused because they run a release before 0.4: ",
-        "start each with 0.4; the upgrade step is to " + PeerProtocol.UPGRADE_STEP);
+        "brokers that are refused because they run a release before 0.5: ",
+        "start each with 0.5; the upgrade step is to " + PeerProtocol.UPGRADE_STEP);
     addBrokerProblem(
         member -> member.liveness() != Liveness.ALIVE,
         "unreachable brokers: ",

@@ -19,7 +19,7 @@ final class EarlierDirectories {
     try {
       StorageIdentity identity =
           StorageIdentity.parseFrom(
-              new MirroredFile(disk, "identity", 2).readAndRepairPayload(1).orElseThrow());
+              new MirroredFile(disk, "identity", 3).readAndRepairPayload(1).orElseThrow());
       new MirroredFile(disk, "identity", 1)
           .writePayload(change.apply(identity.toBuilder()).build().toByteArray());
     } catch (IOException e) {

@@ -29,12 +29,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * A stand-in has the handshake of the releases before 0.4. {@code dev/check-upgrade} runs those.
- */
+/** A stand-in has the handshake of the earlier releases. {@code dev/check-upgrade} runs those. */
 class EarlierReleaseTest {
-  private static final String UPGRADE_STEP = "stop all brokers, then start them with 0.4";
+  private static final String UPGRADE_STEP = "stop all brokers, then start them with 0.5";
+  private static final int MAX_SERVICE_COUNT = 4096;
 
   private final ClusterFixture fixture = new ClusterFixture(3, UnaryOperator.identity());
   private final List<SimulatedBroker> brokers = fixture.cluster.getBrokers();
@@ -43,8 +44,9 @@ class EarlierReleaseTest {
   private final BrokerContext lastContext = last.findInstance().orElseThrow().context();
   private final List<Hello> receivedHellos = new ArrayList<>();
 
-  @Test
-  void refusesHelloAndNamesBrokerInStatus() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 4})
+  void refusesHelloAndNamesBrokerInStatus(int peerProtocolVersion) throws IOException {
     Network network = startEarlierRelease(last);
     fixture.runSeconds(10);
     var refusals = new ArrayList<Failure>();
@@ -58,6 +60,7 @@ class EarlierReleaseTest {
           Hello.newBuilder()
               .setClusterId(lastContext.clusterId())
               .setBroker(lastContext.identity())
+              .setPeerProtocolVersion(peerProtocolVersion)
               .build());
     }
     fixture.runSeconds(1);
@@ -68,9 +71,13 @@ class EarlierReleaseTest {
         .allMatch(refusal -> refusal.getMessage().endsWith(UPGRADE_STEP));
     assertThat(fixture.getHealth().getProblemsList())
         .anyMatch(problem ->
-            problem.getDescription().endsWith("release before 0.4: " + last.getId())
+            problem.getDescription().endsWith("release before 0.5: " + last.getId())
                 && problem.getRemedy().endsWith(UPGRADE_STEP));
-    assertThat(receivedHellos).isNotEmpty().allMatch(hello -> hello.getService() < 0);
+    // Release 0.4 takes the complement of the service, and the earlier ones take it as it is.
+    assertThat(receivedHellos)
+        .isNotEmpty()
+        .flatExtracting(Hello::getService, hello -> ~hello.getService())
+        .allMatch(service -> (int) service < 0 || (int) service >= MAX_SERVICE_COUNT);
     fixture.appendRecords(20);
   }
 
@@ -111,7 +118,7 @@ class EarlierReleaseTest {
     fixture.awaitHealth();
     fixture.verifyRecords(ClusterFixture.TOPIC);
     assertThatThrownBy(() -> createEarlierReader(first).readContents(1))
-        .hasMessageContaining("version=2");
+        .hasMessageContaining("version=3");
   }
 
   @Test
@@ -184,7 +191,7 @@ class EarlierReleaseTest {
   }
 
   private static MirroredFile createEarlierReader(SimulatedBroker broker) {
-    return new MirroredFile(broker.getMachine().getDisk(), "identity", 1);
+    return new MirroredFile(broker.getMachine().getDisk(), "identity", 2);
   }
 
   private static void sendFrame(Connection connection, int kind, MessageLite message) {

@@ -86,7 +86,7 @@ public final class UpgradeCommand implements Callable<Integer> {
     LocalBroker broker = stopLastBroker(cluster);
     runServer(Programs.HOME, broker).requireFailure(1, PeerProtocol.UPGRADE_STEP);
     runCommand(oldHome, cluster, "cluster start");
-    // An identity of 0.4 would have failed that start. The copy serves as a stray broker's disk.
+    // An identity of 0.5 would have failed that start. The copy serves as a stray broker's disk.
     stopLastBroker(cluster);
     runProgram("cp", "-a", broker.dataDir(), broker.dataDir() + "-old").requireSuccess();
     runCommand(oldHome, cluster, "cluster start");
@@ -110,7 +110,7 @@ public final class UpgradeCommand implements Callable<Integer> {
   private void startStrayBroker(TestCluster cluster) throws IOException {
     cluster.waitUntilHealthy();
     LocalBroker broker = stopLastBroker(cluster);
-    runServer(oldHome, broker).requireFailure(1, "identity has version=2");
+    runServer(oldHome, broker).requireFailure(1, "identity has version=3");
 
     Path config = Path.of(broker.dataDir() + "-old.properties");
     Files.write(
@@ -134,7 +134,7 @@ public final class UpgradeCommand implements Callable<Integer> {
           () ->
               CommandResult.runCommand("cluster status --bootstrap", address)
                   .output()
-                  .contains("before 0.4: " + LAST_ID));
+                  .contains("before 0.5: " + LAST_ID));
       finishPhase("a stray broker runs");
     } finally {
       stray.destroyForcibly().onExit().join();

@@ -25,10 +25,8 @@ import io.seglog.protocol.message.ShardInfo;
  * </pre>
  */
 public final class GossipCodec {
-  static final int VERSION = 2;
-
-  /** Releases before 0.4 have the same layout, and discard every other version. */
-  private static final int EARLIER_RELEASE_VERSION = 1;
+  /** Earlier releases have the same layout, and discard the datagrams of a later version. */
+  static final int VERSION = 3;
 
   static final int MAX_DATAGRAM_BYTES = 1399;
 
@@ -61,7 +59,8 @@ public final class GossipCodec {
   }
 
   static boolean isFromEarlierRelease(ByteBuf buffer) {
-    return buffer.isReadable() && buffer.getByte(buffer.readerIndex()) == EARLIER_RELEASE_VERSION;
+    int version = buffer.isReadable() ? buffer.getUnsignedByte(buffer.readerIndex()) : 0;
+    return version > 0 && version < VERSION;
   }
 
   /**
@@ -69,7 +68,8 @@ public final class GossipCodec {
    * may be {@linkplain #isFromEarlierRelease from an earlier release}.
    */
   GossipDatagram decodeDatagram(ByteBuf buffer) {
-    int expectedVersion = isFromEarlierRelease(buffer) ? EARLIER_RELEASE_VERSION : VERSION;
+    int expectedVersion =
+        isFromEarlierRelease(buffer) ? buffer.getUnsignedByte(buffer.readerIndex()) : VERSION;
     Frames.requireReadable(buffer, HEADER_BYTES + Integer.BYTES, "datagram header");
     ByteBuf body = buffer.readSlice(buffer.readableBytes() - Integer.BYTES);
     int expectedChecksum = computeChecksum(body.nioBuffer());
