@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Advances the producer state and the transactions in {@code record} over the {@code segments} that
  * its source did not know. Each segment is prepared and, unless that skips it, scanned and applied.
  */
-public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<Scan> segments) {
+public final class ProducerReplay {
   /**
    * One sealed segment.
    *
@@ -24,6 +24,30 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
    * @param brokerId a broker with a complete replica; absent if it is compacted or unreadable
    */
   public record Scan(SegmentInfo segment, long skippedOffsetCount, OptionalInt brokerId) {}
+
+  private final RangeId rangeId;
+  private final RangeRecord.Builder record;
+  private final List<Scan> segments;
+  private SealedTransactions transactions;
+
+  public ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<Scan> segments) {
+    this.rangeId = rangeId;
+    this.record = record;
+    this.segments = segments;
+    transactions = SealedTransactions.fromRecord(record.getTransactions());
+  }
+
+  public RangeId rangeId() {
+    return rangeId;
+  }
+
+  public RangeRecord.Builder record() {
+    return record;
+  }
+
+  public List<Scan> segments() {
+    return segments;
+  }
 
   /** Returns the state at the segment's base offset, or null if the segment cannot be scanned. */
   public @Nullable ProducerCheckpoint prepareScan(Scan scan) {
@@ -34,11 +58,8 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
     }
     if (scan.brokerId().isEmpty()) {
       // It may hold the range's first transactional batch.
-      SealedTransactions skipped =
-          SealedTransactions.fromRecord(record.getTransactions()).skipSegment(segment);
-      if (skipped.isPresent()) {
-        record.setTransactions(skipped.toRecord());
-      }
+      transactions = transactions.skipSegment(segment);
+      finishSegment(scan);
       return null;
     }
     var start =
@@ -46,8 +67,8 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
             .setSegment(new SegmentId(rangeId, segment.getEpoch()).toKey())
             .setEndOffset(segment.getBaseOffset())
             .setProducerState(record.getProducerState());
-    if (record.hasTransactions()) {
-      start.setTransactions(SealedTransactions.fromRecord(record.getTransactions()).toState());
+    if (transactions.isPresent()) {
+      start.setTransactions(transactions.toState());
     }
     return start.build();
   }
@@ -56,12 +77,18 @@ public record ProducerReplay(RangeId rangeId, RangeRecord.Builder record, List<S
   public void applyScan(Scan scan, ProducerCheckpoint end) {
     record.setProducerState(end.getProducerState());
     if (end.getTransactions().getEndOffset() > 0) {
-      record.setTransactions(
-          SealedTransactions.fromRecord(record.getTransactions())
-              .applySeal(
-                  AbortedIntervals.summarizeAborts(
-                      end.getTransactions(), scan.segment().getBaseOffset()))
-              .toRecord());
+      transactions =
+          transactions.applySeal(
+              AbortedIntervals.summarizeAborts(
+                  end.getTransactions(), scan.segment().getBaseOffset()));
+    }
+    finishSegment(scan);
+  }
+
+  /** Encodes the transactions only once, because that copies all aborts of the range. */
+  private void finishSegment(Scan scan) {
+    if (transactions.isPresent() && scan.equals(segments.getLast())) {
+      record.setTransactions(transactions.toRecord());
     }
   }
 }

@@ -118,7 +118,7 @@ public final class Range {
     return transactions;
   }
 
-  /** Records that no aborted batch is stored below {@code offset}. */
+  /** {@code offset} is the start offset, or the end of a prefix that has no aborted batch. */
   void removeAborts(long offset) {
     transactions = transactions.removeAborts(offset);
   }
@@ -282,7 +282,7 @@ public final class Range {
         break;
       }
       List<AbortedInterval> aborts =
-          request.getIncludesAborts() ? transactions.listAborts(segment) : List.of();
+          request.getIncludesAborts() ? transactions.listAborts(segment, startOffset) : List.of();
       abortCount += aborts.size();
       page.addSegments(
           aborts.isEmpty() ? segment : segment.toBuilder().addAllAborts(aborts).build());

@@ -4,6 +4,7 @@ import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.protocol.message.TransactionEntry;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,29 +14,33 @@ import java.util.stream.Stream;
  */
 public final class SealedTransactions {
   static final SealedTransactions NONE =
-      new SealedTransactions(RangeTransactions.getDefaultInstance());
+      new SealedTransactions(RangeTransactions.getDefaultInstance(), AbortList.EMPTY);
 
   private static final int BASE_HEAP_BYTES = 192;
   private static final int OPEN_ENTRY_HEAP_BYTES = 80;
   private static final int ABORT_HEAP_BYTES = 64;
 
+  /** Has no aborts. */
   private final RangeTransactions record;
 
-  private SealedTransactions(RangeTransactions record) {
+  private final AbortList aborts;
+
+  private SealedTransactions(RangeTransactions record, AbortList aborts) {
     this.record = record;
+    this.aborts = aborts;
   }
 
   public static SealedTransactions fromRecord(RangeTransactions record) {
-    return record.getEndOffset() == 0 ? NONE : new SealedTransactions(record);
+    return NONE.addAborts(record.toBuilder());
   }
 
   public RangeTransactions toRecord() {
-    return record;
+    return record.toBuilder().addAllAborts(aborts.streamAborts().toList()).build();
   }
 
   /** Returns the state with which the next segment opens. */
   public RangeTransactions toState() {
-    return record.toBuilder().clearAborts().build();
+    return record;
   }
 
   public boolean isPresent() {
@@ -60,12 +65,27 @@ public final class SealedTransactions {
   long estimateRetainedBytes() {
     return (isPresent() ? BASE_HEAP_BYTES : 0)
         + (long) record.getOpenEntriesCount() * OPEN_ENTRY_HEAP_BYTES
-        + (long) record.getAbortsCount() * ABORT_HEAP_BYTES;
+        + (long) aborts.getAbortCount() * ABORT_HEAP_BYTES;
   }
 
-  List<AbortedInterval> listAborts(SegmentInfo segment) {
-    return AbortedIntervals.streamOverlapping(
-            record.getAbortsList(), segment.getBaseOffset(), segment.getEndOffset())
+  /**
+   * Returns intervals that cover every aborted batch of {@code segment}, ordered by marker offset.
+   * A trim to {@code startOffset} has removed the aborts up to there but not their batches, so an
+   * unlisted interval stands for them.
+   */
+  List<AbortedInterval> listAborts(SegmentInfo segment, long startOffset) {
+    long baseOffset = segment.getBaseOffset();
+    Stream<AbortedInterval> listed = aborts.streamOverlapping(baseOffset, segment.getEndOffset());
+    long trimmedEndOffset =
+        Math.min(Math.min(startOffset, segment.getEndOffset()), record.getSealedAbortEndOffset());
+    if (trimmedEndOffset <= baseOffset || segment.getEpoch() < 0) {
+      return listed.toList();
+    }
+    AbortedInterval trimmed =
+        AbortedIntervals.createInterval(
+            AbortedIntervals.UNLISTED_PRODUCER_ID, baseOffset, trimmedEndOffset);
+    return Stream.concat(Stream.of(trimmed), listed)
+        .sorted(Comparator.comparingLong(AbortedInterval::getMarkerOffset))
         .toList();
   }
 
@@ -75,24 +95,25 @@ public final class SealedTransactions {
         sealed.getAbortsList().stream()
             .mapToLong(AbortedInterval::getMarkerOffset)
             .reduce(record.getSealedAbortEndOffset(), Math::max);
-    return fromRecord(
+    return addAborts(
         sealed.toBuilder()
             .setEndOffset(Math.max(record.getEndOffset(), sealed.getEndOffset()))
-            .setSealedAbortEndOffset(abortEndOffset)
-            .clearAborts()
-            // An abort that ends at a gap can precede those of earlier segments.
-            .addAllAborts(
-                Stream.concat(record.getAbortsList().stream(), sealed.getAbortsList().stream())
-                    .sorted(Comparator.comparingLong(AbortedInterval::getMarkerOffset))
-                    .toList())
-            .build());
+            .setSealedAbortEndOffset(abortEndOffset));
   }
 
   /** Returns the state after a compacted or unreadable segment whose seal is lost. */
   public SealedTransactions skipSegment(SegmentInfo segment) {
     RangeTransactions.Builder sealed = toState().toBuilder().setEndOffset(segment.getEndOffset());
     if (segment.getEpoch() < 0) {
-      // Compaction takes no segment before all transactions in it have ended.
+      // Compaction takes no segment before all transactions in it have ended, and removes their
+      // markers. If an earlier output is lost, a replica of its input still has their batches.
+      for (TransactionEntry open : record.getOpenEntriesList()) {
+        if (open.getFirstOffset() < segment.getBaseOffset()) {
+          sealed.addAborts(
+              AbortedIntervals.createInterval(
+                  open.getProducerId(), open.getFirstOffset(), segment.getBaseOffset()));
+        }
+      }
       return applySeal(sealed.clearOpenEntries().build());
     }
     // A replica may return.
@@ -107,20 +128,21 @@ public final class SealedTransactions {
   SealedTransactions removeClosedEntries() {
     return getClosedEntryBytes() == 0
         ? this
-        : fromRecord(record.toBuilder().clearClosedEntries().build());
+        : new SealedTransactions(record.toBuilder().clearClosedEntries().build(), aborts);
   }
 
-  /** Returns the state in which no aborted batch is stored below {@code offset}. */
+  /** Returns the state without the aborts whose markers are at or below {@code offset}. */
   SealedTransactions removeAborts(long offset) {
-    if (record.getAbortsCount() == 0 || record.getAborts(0).getMarkerOffset() > offset) {
-      return this;
+    AbortList remaining = aborts.removeAborts(offset);
+    return remaining.equals(aborts) ? this : new SealedTransactions(record, remaining);
+  }
+
+  /** Returns {@code next} together with the aborts of this state. */
+  private SealedTransactions addAborts(RangeTransactions.Builder next) {
+    if (next.getEndOffset() == 0) {
+      return NONE;
     }
-    return fromRecord(
-        record.toBuilder()
-            .clearAborts()
-            .addAllAborts(
-                AbortedIntervals.streamOverlapping(record.getAbortsList(), offset, Long.MAX_VALUE)
-                    .toList())
-            .build());
+    AbortList allAborts = aborts.addAborts(next.getAbortsList());
+    return new SealedTransactions(next.clearAborts().build(), allAborts);
   }
 }

@@ -19,6 +19,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.limits.LruCache;
+import io.seglog.runtime.loop.FanOut;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Completes the abort lists of sealed segments. The readers of a segment share one scan of its
+ * Completes the abort lists of sealed segments. The readers of a segment share one scan of each
  * unlisted interval, whose result is cached.
  */
 public final class AbortScanner {
@@ -38,19 +39,21 @@ public final class AbortScanner {
   private static final int ABORT_HEAP_BYTES = 64;
   private static final int MAX_RUNNING_SCAN_COUNT = 4;
 
+  private record ScanKey(SegmentId segmentId, AbortedInterval interval) {}
+
   private final EventLoop eventLoop;
   private final SegmentReader reader;
   private final ConcurrencyLimiter limiter;
   private final LongAdder scannedBytes;
-  private final LruCache<SegmentId, List<AbortedInterval>> abortsBySegment;
-  private final Map<SegmentId, List<Consumer<Result<List<AbortedInterval>>>>> waitersBySegment =
+  private final LruCache<ScanKey, List<AbortedInterval>> abortsByScan;
+  private final Map<ScanKey, List<Consumer<Result<List<AbortedInterval>>>>> waitersByScan =
       new HashMap<>();
 
   AbortScanner(Environment environment, SegmentReader reader) {
     this.reader = reader;
     eventLoop = environment.eventLoop();
     limiter = new ConcurrencyLimiter(eventLoop, MAX_RUNNING_SCAN_COUNT);
-    abortsBySegment =
+    abortsByScan =
         new LruCache<>(
             environment, CACHE_SIZE_BYTES, aborts -> (aborts.size() + 2L) * ABORT_HEAP_BYTES);
     scannedBytes =
@@ -78,19 +81,18 @@ public final class AbortScanner {
                     abort -> abort.getProducerId() == AbortedIntervals.UNLISTED_PRODUCER_ID));
     Stream<AbortedInterval> listed = requireNonNull(byUnlisted.get(false)).stream();
     List<AbortedInterval> unlisted = requireNonNull(byUnlisted.get(true));
-    if (unlisted.isEmpty()) {
-      callback.accept(Result.ofValue(listed));
-      return;
-    }
-    loadAborts(
-        new SegmentId(rangeId, segment.getEpoch()),
-        segment,
-        unlisted.getFirst(),
+    var segmentId = new SegmentId(rangeId, segment.getEpoch());
+    FanOut.<AbortedInterval, List<AbortedInterval>>collectResults(
+        unlisted,
+        (interval, done) -> loadAborts(segmentId, segment, interval, done),
         result ->
             callback.accept(
-                result.map(scanned ->
+                result.map(scans ->
                     Stream.concat(
-                        AbortedIntervals.streamOverlapping(scanned, startOffset, endOffset),
+                        scans.stream()
+                            .flatMap(scanned ->
+                                AbortedIntervals.streamOverlapping(
+                                    scanned, startOffset, endOffset)),
                         listed))));
   }
 
@@ -99,13 +101,14 @@ public final class AbortScanner {
       SegmentInfo segment,
       AbortedInterval interval,
       Consumer<Result<List<AbortedInterval>>> callback) {
-    List<AbortedInterval> cached = abortsBySegment.findValue(segmentId);
+    var key = new ScanKey(segmentId, interval);
+    List<AbortedInterval> cached = abortsByScan.findValue(key);
     if (cached != null) {
       callback.accept(Result.ofValue(cached));
       return;
     }
     List<Consumer<Result<List<AbortedInterval>>>> waiters =
-        waitersBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>());
+        waitersByScan.computeIfAbsent(key, _ -> new ArrayList<>());
     waiters.add(callback);
     if (waiters.size() == 1) {
       limiter.<Result<List<AbortedInterval>>>submitTask(
@@ -114,9 +117,9 @@ public final class AbortScanner {
                   .readChunk(interval.getFirstOffset()),
           result -> {
             if (result.isSuccess()) {
-              abortsBySegment.putValue(segmentId, result.getValue());
+              abortsByScan.putValue(key, result.getValue());
             }
-            waitersBySegment.remove(segmentId);
+            waitersByScan.remove(key);
             waiters.forEach(waiter -> waiter.accept(result));
           });
     }

@@ -27,8 +27,12 @@ final class SegmentLocator {
 
   private static final int ABORT_SIZE_BYTES = 64;
 
-  /** {@code info} has the aborts whose markers are below {@code sealedEndOffset}. */
-  private record CachedSegment(SegmentInfo info, long sealedEndOffset, long listedAtNanos) {}
+  /**
+   * {@code info} has the aborts whose markers are below {@code sealedEndOffset}. Its offsets below
+   * {@code startOffset} are deleted.
+   */
+  private record CachedSegment(
+      SegmentInfo info, long startOffset, long sealedEndOffset, long listedAtNanos) {}
 
   /** A session has few concurrent reads, which must not all wait for an unavailable shard. */
   private final ShardMonitor shardMonitor;
@@ -51,7 +55,7 @@ final class SegmentLocator {
     CachedSegment cached = cachedSegments.findValue(rangeId);
     return cached != null
             && cached.sealedEndOffset() > abortEndOffset
-            && offset >= cached.info().getBaseOffset()
+            && offset >= Math.max(cached.info().getBaseOffset(), cached.startOffset())
             && offset < cached.info().getEndOffset()
             && clock.getNanoTime() - cached.listedAtNanos() < Segments.READ_LEASE_NANOS
         ? cached.info()
@@ -116,7 +120,9 @@ final class SegmentLocator {
     SegmentInfo segment = page.getSegments(0);
     if (segment.hasEndOffset()) {
       cachedSegments.putValue(
-          rangeId, new CachedSegment(segment, page.getSealedEndOffset(), listedAtNanos));
+          rangeId,
+          new CachedSegment(
+              segment, page.getStartOffset(), page.getSealedEndOffset(), listedAtNanos));
     }
     return Result.ofValue(segment);
   }

@@ -8,6 +8,7 @@ import io.seglog.client.consumer.ConsumerConfig;
 import io.seglog.client.consumer.ConsumerCore;
 import io.seglog.client.consumer.RecordHandler;
 import io.seglog.client.consumer.StartPosition;
+import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
@@ -17,6 +18,7 @@ import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.record.RecordCursor;
 import io.seglog.runtime.rpc.Endpoint;
@@ -31,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovered shard rebuilds the transactions of the seals that it has lost. */
 final class TransactionRebuildTest {
@@ -97,6 +101,39 @@ final class TransactionRebuildTest {
 
     try (var _ = startConsumer()) {
       assertThat(values).containsExactly("committed", "plain");
+    }
+  }
+
+  /** A segment with many aborts has an unlisted interval, which the trim divides. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, AbortedIntervals.MAX_LISTED_COUNT})
+  void keepsTrimmedAbortsOutOfCompactionWhenRecoveryRevertsTrim(int abortCount) {
+    fixture.alterTopic(TOPIC, 0, Map.of("segment.bytes", "1000000", "segment.ms", "100000"));
+    appendValue(1, 0, "trimmed");
+    applyOutcome(1, TransactionOutcome.TRANSACTION_COMMITTED);
+    appendValue(2, 0, "aborted across the trim");
+    for (int producerId = 10; producerId < 10 + abortCount; producerId++) {
+      appendValue(producerId, 0, "aborted");
+      applyOutcome(producerId, TransactionOutcome.TRANSACTION_ABORTED);
+    }
+    appendPlainValue("retained");
+    applyOutcome(2, TransactionOutcome.TRANSACTION_ABORTED);
+    fixture.runSeconds(110);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.<Long>requireSuccess(
+        done -> fixture.admin.trimRange(new TopicRange(TOPIC, 0), 3 + 2L * abortCount, done));
+    fixture.alterTopic(TOPIC, 0, Map.of("cleanup.policy", "compact"));
+    fixture.runSeconds(40);
+    assertThat(fixture.describeTopic(TOPIC).ranges().getFirst().segments())
+        .singleElement()
+        .matches(segment -> segment.getEpoch() < 0);
+
+    ShardInfo shard = fixture.getShard();
+    fixture.destroyRaftFiles(fixture.listVoters());
+    backup.recoverShard(shard);
+
+    try (var _ = startConsumer()) {
+      assertThat(values).containsExactly("trimmed", "retained");
     }
   }
 
