@@ -40,6 +40,7 @@ class MirrorMakerAcceptance {
   private static final Map<String, String> CLASSES_BY_SCRIPT =
       Map.of(
           "connect-mirror-maker.sh", "org.apache.kafka.connect.mirror.MirrorMaker",
+          "kafka-configs.sh", "org.apache.kafka.tools.ConfigCommand",
           "kafka-get-offsets.sh", "org.apache.kafka.tools.GetOffsetShell",
           "kafka-consumer-groups.sh", "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand");
 
@@ -65,7 +66,8 @@ class MirrorMakerAcceptance {
               List.of(
                   new NewTopic("orders", PARTITION_COUNT, (short) 1)
                       .configs(Map.of("retention.ms", "123456789", "compression.type", "zstd")),
-                  new NewTopic("payments", 1, (short) 1),
+                  new NewTopic("payments", 1, (short) 1)
+                      .configs(Map.of("max.message.bytes", "10485760")),
                   new NewTopic("accounts", 1, (short) 1)
                       .configs(
                           Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))))
@@ -73,10 +75,12 @@ class MirrorMakerAcceptance {
           .get();
       sendRecords();
       sendTransactions();
-      Process mirrorMaker = programs.startProgram("mirror-maker", createGuideCommand(0));
+      Programs.runProgram(createGuideCommand(0), "").requireSuccess();
+      Process mirrorMaker = programs.startProgram("mirror-maker", createGuideCommand(1));
       AcceptanceCluster.waitForValue(() -> cluster.readRecords("orders").size(), sentCount);
       assertThat(describeTopic("orders"))
           .contains("retention.ms=123456789", "compression.type=zstd");
+      assertThat(describeTopic("payments")).contains("retention.ms=7776000000");
 
       sendRecords();
       cluster.killLeader("orders", _ -> true);
@@ -115,7 +119,7 @@ class MirrorMakerAcceptance {
       AcceptanceCluster.waitForValue(
           () ->
               Pattern.compile("orders +\\d +%d +%d +0 ".formatted(endOffset, endOffset))
-                  .matcher(runGuideCommand(2))
+                  .matcher(runGuideCommand(3))
                   .results()
                   .count(),
           (long) PARTITION_COUNT);
@@ -133,7 +137,7 @@ class MirrorMakerAcceptance {
             record.get("value").getAsLong()
                 == PARTITION_COUNT * record.get("offset").getAsLong()
                     + record.get("range").getAsInt());
-    assertThat(runGuideCommand(1)).contains("orders:2:" + sentCount / PARTITION_COUNT);
+    assertThat(runGuideCommand(2)).contains("orders:2:" + sentCount / PARTITION_COUNT);
     AcceptanceCluster.waitForValue(() -> cluster.readLatestValues("accounts"), expectedAccounts);
     cluster.waitForCompaction("accounts");
     AcceptanceCluster.waitForValue(
@@ -209,7 +213,16 @@ class MirrorMakerAcceptance {
     var builder = new ProcessBuilder(command).directory(directory.toFile());
     builder
         .environment()
-        .putAll(Map.of("KAFKA", kafka.getKafkaBootstrap(), "SEGLOG", cluster.getKafkaBootstrap()));
+        .putAll(
+            Map.of(
+                "KAFKA",
+                kafka.getKafkaBootstrap(),
+                "SEGLOG",
+                cluster.getKafkaBootstrap(),
+                "SEGLOG_BOOTSTRAP",
+                cluster.readState().getBroker(0).address(),
+                "PATH",
+                Programs.HOME.resolve("bin") + ":" + System.getenv("PATH")));
     return builder;
   }
 }

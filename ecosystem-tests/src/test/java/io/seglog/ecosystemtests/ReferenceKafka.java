@@ -85,6 +85,7 @@ final class ReferenceKafka implements KafkaProtocolCluster {
             controller.quorum.voters=%d@127.0.0.1:%d
             log.dirs=%s
             log.index.size.max.bytes=131072
+            log.retention.hours=2160
             auto.create.topics.enable=false
             offsets.topic.num.partitions=2
             offsets.topic.replication.factor=1

@@ -1,5 +1,6 @@
 package io.seglog.server;
 
+import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.config.Settings;
@@ -20,8 +21,14 @@ final class IdentityFile {
   private static final int VERSION = 3;
 
   private static final int OLDEST_VERSION = 1;
-  private static final String RESET_INSTRUCTION =
-      "Correct data.dir, or start with an empty directory to join as a new disk.";
+  private static final String NEW_DISK_INSTRUCTION =
+      "start with another, empty directory to join as a new disk. Keep the old files until seglog"
+          + " cluster status is healthy, because they may be the last copy of records.";
+  private static final String RESET_INSTRUCTION = "Correct data.dir, or " + NEW_DISK_INSTRUCTION;
+  private static final String LOST_RAFT_INSTRUCTION =
+      "remove only that empty directory. The broker then keeps its records, and copies its shards"
+          + " from their other voters. For a shard that stays unavailable, run seglog shard"
+          + " recover.";
 
   private IdentityFile() {}
 
@@ -123,8 +130,13 @@ final class IdentityFile {
     for (String name : BrokerContext.listSubdirectories(identity.getDataLoopCount())) {
       if (Quarantine.isEmptyBrokerDirectory(disk, name)) {
         throw new IOException(
-            "%s/%s is empty, although the broker has used it. Mount its volume. If that is lost, empty the whole data directory to join as a new disk."
-                .formatted(disk, name));
+            "%s/%s is empty, although the broker has used it. Mount its volume. If that is lost, %s"
+                .formatted(
+                    disk,
+                    name,
+                    name.equals(RaftStore.DIRECTORY)
+                        ? LOST_RAFT_INSTRUCTION
+                        : NEW_DISK_INSTRUCTION));
       }
     }
   }

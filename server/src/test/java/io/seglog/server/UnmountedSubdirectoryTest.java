@@ -8,6 +8,7 @@ import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,7 +48,27 @@ class UnmountedSubdirectoryTest {
 
       assertThatIOException()
           .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
-          .withMessageContaining(name + " is empty");
+          .withMessageContaining(name + " is empty")
+          .withMessageContaining("Mount its volume");
+    }
+  }
+
+  @Test
+  void advisesStepsThatKeepRecordsIfVolumeIsLost() throws IOException {
+    try (var disk = new FileSystemDisk(root)) {
+      IdentityFile.writeIdentity(disk, NEW_IDENTITY.toBuilder().setInitializationId(99).build());
+      disk.createDirectory("raft");
+      assertThatIOException()
+          .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
+          .withMessageContainingAll("remove only that empty directory", "seglog shard recover");
+
+      disk.deleteFile("raft");
+      assertThat(IdentityFile.loadIdentity(disk, NEW_IDENTITY).getInitializationId()).isEqualTo(99);
+
+      disk.createDirectory("segments-0");
+      assertThatIOException()
+          .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
+          .withMessageContaining("Keep the old files");
     }
   }
 }

@@ -5,11 +5,13 @@ import static java.util.stream.Collectors.joining;
 import io.seglog.cli.output.Tables;
 import io.seglog.client.admin.RangeDescription;
 import io.seglog.client.admin.TopicDescription;
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.runtime.config.Settings;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +47,10 @@ record TopicReport(
     var valuesByKey = new LinkedHashMap<String, Object>();
     valuesByKey.put("segment.bytes", config.getSegmentBytes());
     valuesByKey.put("segment.ms", config.getSegmentMillis());
-    valuesByKey.put("retention.ms", config.getRetentionMillis());
-    valuesByKey.put("retention.bytes", config.getRetentionBytes());
+    // Compaction and suspended cleanup make the effective retention unlimited, until they end.
+    Settings stored = TopicConfigs.createSettings(info.getConfigOverridesList());
+    valuesByKey.put("retention.ms", stored.getValue(TopicConfigs.RETENTION_MILLIS));
+    valuesByKey.put("retention.bytes", stored.getValue(TopicConfigs.RETENTION_BYTES));
     valuesByKey.put("max.message.bytes", (long) config.getMaxBatchBytes());
     info.getConfigOverridesList()
         .forEach(entry -> valuesByKey.putIfAbsent(entry.getKey(), entry.getValue()));

@@ -7,6 +7,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KeyedArrayCost;
 import io.seglog.kafka.connection.UnkeyedTopicResult;
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
@@ -131,23 +132,7 @@ public record DeletionHandler(AdminOperations operations) {
             lookup ->
                 FanOut.<DeleteRecordsPartition, DeleteRecordsPartitionResult>collectValues(
                     request.partitions(),
-                    (partition, done) ->
-                        trimPartition(
-                            lookup,
-                            partition,
-                            options,
-                            result ->
-                                done.accept(
-                                    new DeleteRecordsPartitionResult()
-                                        .setPartitionIndex(partition.partitionIndex())
-                                        .setLowWatermark(
-                                            result.isSuccess()
-                                                ? result.getValue().getStartOffset()
-                                                : DeleteRecordsResponse.INVALID_LOW_WATERMARK)
-                                        .setErrorCode(
-                                            KafkaErrors.toAdminError(result, topic)
-                                                .error()
-                                                .code()))),
+                    (partition, done) -> trimPartition(topic, lookup, partition, options, done),
                     partitions -> {
                       var response =
                           new DeleteRecordsTopicResult()
@@ -161,18 +146,36 @@ public record DeletionHandler(AdminOperations operations) {
   }
 
   private void trimPartition(
+      TopicSelector topic,
       Result<TopicInfo> lookup,
       DeleteRecordsPartition request,
       Options options,
-      Consumer<Result<OperationResult>> callback) {
+      Consumer<DeleteRecordsPartitionResult> callback) {
+    var response =
+        new DeleteRecordsPartitionResult()
+            .setPartitionIndex(request.partitionIndex())
+            .setLowWatermark(DeleteRecordsResponse.INVALID_LOW_WATERMARK);
     if (lookup.isFailure()) {
-      callback.accept(Result.ofFailure(lookup.getFailure()));
+      callback.accept(
+          response.setErrorCode(KafkaErrors.toAdminError(lookup, topic).error().code()));
       return;
     }
-    RangeId rangeId =
-        TopicId.fromKey(lookup.getValue().getTopicId()).getRangeId(request.partitionIndex());
+    TopicInfo info = lookup.getValue();
+    if (!TopicConfigs.hasDeletePolicy(TopicConfigs.createSettings(info.getConfigOverridesList()))) {
+      callback.accept(response.setErrorCode(Errors.POLICY_VIOLATION.code()));
+      return;
+    }
+    RangeId rangeId = TopicId.fromKey(info.getTopicId()).getRangeId(request.partitionIndex());
     var trim = TrimRange.newBuilder().setRange(rangeId.toKey()).setStartOffset(request.offset());
     operations.executeOperation(
-        Operation.newBuilder().setTrimRange(trim).build(), options, callback);
+        Operation.newBuilder().setTrimRange(trim).build(),
+        options,
+        result -> {
+          if (result.isSuccess()) {
+            response.setLowWatermark(result.getValue().getStartOffset());
+          }
+          callback.accept(
+              response.setErrorCode(KafkaErrors.toAdminError(result, topic).error().code()));
+        });
   }
 }

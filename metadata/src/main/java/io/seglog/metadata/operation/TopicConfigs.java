@@ -37,14 +37,14 @@ public final class TopicConfigs {
           1,
           Long.MAX_VALUE,
           "Age at which a segment is sealed.");
-  private static final Setting<Long> RETENTION_MILLIS =
+  public static final Setting<Long> RETENTION_MILLIS =
       declareInteger(
           "retention.ms",
           TimeUnit.DAYS.toMillis(7),
           UNLIMITED,
           Long.MAX_VALUE,
           "Time for which a segment is kept after its seal; -1 is unlimited.");
-  private static final Setting<Long> RETENTION_BYTES =
+  public static final Setting<Long> RETENTION_BYTES =
       declareInteger(
           "retention.bytes",
           UNLIMITED,
@@ -181,12 +181,17 @@ public final class TopicConfigs {
 
   /** Returns the effective values under normalized {@code overrides}. */
   public static TopicConfig resolveConfig(List<ConfigEntry> overrides) {
-    return overrides.isEmpty()
-        ? DEFAULT_CONFIG
-        : createConfig(
-            new Settings(
-                overrides.stream()
-                    .collect(Collectors.toMap(ConfigEntry::getKey, ConfigEntry::getValue))));
+    return overrides.isEmpty() ? DEFAULT_CONFIG : createConfig(createSettings(overrides));
+  }
+
+  /** Returns the stored values under normalized {@code overrides}, also those without effect. */
+  public static Settings createSettings(List<ConfigEntry> overrides) {
+    return new Settings(
+        overrides.stream().collect(Collectors.toMap(ConfigEntry::getKey, ConfigEntry::getValue)));
+  }
+
+  public static boolean hasDeletePolicy(Settings settings) {
+    return settings.getValue(CLEANUP_POLICY).contains("delete");
   }
 
   /**
@@ -245,8 +250,7 @@ public final class TopicConfigs {
   }
 
   private static TopicConfig createConfig(Settings settings) {
-    String policy = settings.getValue(CLEANUP_POLICY);
-    boolean deletes = policy.contains("delete");
+    boolean deletes = hasDeletePolicy(settings);
     var config =
         TopicConfig.newBuilder()
             .setSegmentBytes(settings.getValue(SEGMENT_BYTES))
@@ -256,7 +260,7 @@ public final class TopicConfigs {
             .setMaxBatchBytes(settings.getValue(MAX_BATCH_BYTES).intValue())
             .setPlacementGroup(settings.getValue(PLACEMENT_GROUP))
             .setLogAppendTime(settings.getValue(TIMESTAMP_TYPE).equals("LogAppendTime"));
-    if (policy.contains("compact")) {
+    if (settings.getValue(CLEANUP_POLICY).contains("compact")) {
       config
           .getCompactionBuilder()
           .setTombstoneRetentionMillis(settings.getValue(TOMBSTONE_RETENTION_MILLIS))

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -20,6 +22,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -80,6 +83,34 @@ class RecordRulesTest {
         .isEqualTo("2\n2\n");
     assertThat(CLUSTER.runCommand("topic describe changes").requireSuccess())
         .contains("cleanup.policy=compact", "COMPACTED");
+  }
+
+  @Test
+  void deletesRecordsOnlyIfCleanupPolicyIncludesDelete()
+      throws ExecutionException, InterruptedException {
+    createTopic("accounts", Map.of("cleanup.policy", "compact"));
+    producer.send(new ProducerRecord<>("accounts", "a", "1")).get();
+    var deletion = Map.of(new TopicPartition("accounts", 0), RecordsToDelete.beforeOffset(-1));
+    try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+      assertThatThrownBy(admin.deleteRecords(deletion).all()::get)
+          .hasCauseInstanceOf(PolicyViolationException.class);
+      assertThat(readRecords("accounts", 0, 1)).hasSize(1);
+
+      CLUSTER
+          .runCommand("topic alter accounts --config cleanup.policy=compact,delete")
+          .requireSuccess();
+      admin.deleteRecords(deletion).all().get();
+    }
+    assertThat(CLUSTER.runCommand("consume accounts --from-beginning --until-end").requireSuccess())
+        .isEmpty();
+  }
+
+  @Test
+  void describesRetentionThatCompactedTopicStoresWithoutApplyingIt() {
+    createTopic("short", Map.of("cleanup.policy", "compact", "retention.bytes", "1000"));
+
+    assertThat(CLUSTER.runCommand("topic describe short").requireSuccess())
+        .contains("retention.ms=604800000 retention.bytes=1000 ");
   }
 
   /** The gap ends its segment, so a fetch from its start finds no record there. */
