@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +15,23 @@ public final class TopicNames {
   public static final int MAX_LENGTH = 249;
   private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1," + MAX_LENGTH + "}");
 
+  private static final String RECOVERED_PREFIX = "recovered-";
+
+  /** Release 0.4 gave names without a suffix, or with a positive one. They hash like any name. */
+  private static final Pattern RECOVERED_NAME =
+      Pattern.compile(
+          RECOVERED_PREFIX + "(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})-0+");
+
   private TopicNames() {}
+
+  /**
+   * Returns the name of a topic whose own name a shard recovery could not find. It has the name
+   * hash of {@code topicId}, also with more zeros at its end, so every split keeps both in one
+   * shard.
+   */
+  public static String formatRecoveredName(TopicId topicId) {
+    return RECOVERED_PREFIX + topicId + "-0";
+  }
 
   /** Returns why {@code name} is illegal, or null if it is legal. */
   public static @Nullable Failure validateName(String name) {
@@ -28,6 +46,13 @@ public final class TopicNames {
 
   /** Returns a hash in [0, Integer.MAX_VALUE]. Stored data depends on this function. */
   public static int hashName(String name) {
+    if (name.startsWith(RECOVERED_PREFIX)) {
+      Matcher matcher = RECOVERED_NAME.matcher(name);
+      if (matcher.matches()) {
+        UUID id = UUID.fromString(matcher.group(1));
+        return new TopicId(id.getMostSignificantBits(), id.getLeastSignificantBits()).getNameHash();
+      }
+    }
     int checksum = Hashes.computeChecksum(ByteBuffer.wrap(name.getBytes(UTF_8)));
     return (int) (Hashes.mixBits(Integer.toUnsignedLong(checksum)) >>> 33);
   }

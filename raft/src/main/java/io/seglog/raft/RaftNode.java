@@ -1,5 +1,6 @@
 package io.seglog.raft;
 
+import com.google.protobuf.ByteString;
 import io.seglog.protocol.message.raft.Configuration;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
@@ -11,6 +12,7 @@ import io.seglog.protocol.message.raft.ShardMemberStatus;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,9 +96,21 @@ public final class RaftNode {
     return log.getLastPosition();
   }
 
-  /** Returns the entries that the application has not seen, committed or not. */
-  public List<RaftEntry> listUnappliedEntries() {
-    return log.listEntries(local.getAppliedIndex(), log.getLastIndex());
+  /** Returns the last index of this log that is known to be committed, also after a restart. */
+  public long findProvenIndex() {
+    return Stream.of(
+            local.storage.getHardState().getVoteFloor(), local.driver.getKnownCommitPosition())
+        .filter(log::containsPosition)
+        .mapToLong(LogPosition::getIndex)
+        .reduce(getCommitIndex(), Math::max);
+  }
+
+  /** Returns the commands in (afterIndex, throughIndex], which must follow the applied index. */
+  public List<ByteString> listCommands(long afterIndex, long throughIndex) {
+    return log.listEntries(afterIndex, throughIndex).stream()
+        .filter(RaftEntry::hasCommand)
+        .map(RaftEntry::getCommand)
+        .toList();
   }
 
   /** Returns the newest configuration, committed or not. */

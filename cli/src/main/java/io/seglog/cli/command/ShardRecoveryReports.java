@@ -128,6 +128,13 @@ final class ShardRecoveryReports {
                   report.getUnnamedTopicCount(),
                   String.join(", ", report.getUnnamedTopicNamesList())));
     }
+    if (report.getUnprovenTopicCount() > 0) {
+      losses.add(
+          "A deletion, a trim or a stricter cleanup config of %d topics, which may never have committed and was not applied: %s"
+              .formatted(
+                  report.getUnprovenTopicCount(),
+                  String.join(", ", report.getUnprovenTopicNamesList())));
+    }
     if (report.getMissingBrokerIdsCount() > 1) {
       losses.add(
           "Records that only the disks of brokers %s hold. If these return, no such record is deleted."

@@ -1,7 +1,6 @@
 package io.seglog.metadata.health;
 
 import io.seglog.metadata.hosting.CapturedLog;
-import io.seglog.metadata.recovery.RecoverySource;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.SealedSegments;
 import io.seglog.metadata.state.ShardListener;
@@ -24,7 +23,7 @@ public record ShardReplicaSets(
   /** Applies the whole log to a temporary state. Blocks for about as long as a snapshot takes. */
   public static ShardReplicaSets replayLog(
       int shardId, int lastHash, CapturedLog log, long storageId) {
-    ShardState state = RecoverySource.replayLog(shardId, log);
+    ShardState state = log.replayAllCommands(shardId);
     state.retainInterval(0, lastHash, ShardListener.NONE);
     return new ShardReplicaSets(
         storageId,

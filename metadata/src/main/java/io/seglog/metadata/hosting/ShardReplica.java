@@ -174,12 +174,11 @@ final class ShardReplica<R> implements ShardGroup<R> {
   }
 
   CapturedLog captureLog() {
+    long provenIndex = node.findProvenIndex();
     return new CapturedLog(
         Optional.ofNullable(application).map(ShardApplication::captureSnapshot),
-        node.listUnappliedEntries().stream()
-            .filter(RaftEntry::hasCommand)
-            .map(RaftEntry::getCommand)
-            .toList());
+        node.listCommands(node.getAppliedIndex(), provenIndex),
+        node.listCommands(provenIndex, node.getLastIndex()));
   }
 
   /** Captures a state with every command that was committed before this call. */

@@ -137,8 +137,41 @@ final class RangeEvidence {
    * newest outputs of compaction take precedence, since their inputs are deleted or outdated.
    */
   List<SegmentInfo> selectSegments(boolean includesSourceActive) {
+    List<SegmentInfo> outputs = listNewOutputs();
+    // A pass commits each output before it writes the next, so only the newest can be uncommitted.
+    if (!outputs.isEmpty()) {
+      List<SegmentInfo> earlier =
+          selectSegments(outputs.subList(1, outputs.size()), includesSourceActive);
+      if (hasIntactInputs(outputs.getFirst(), earlier)) {
+        return earlier;
+      }
+    }
+    return selectSegments(outputs, includesSourceActive);
+  }
+
+  /** Returns whether {@code segments} cover {@code output}, and show no sign of its commit. */
+  private boolean hasIntactInputs(SegmentInfo output, List<SegmentInfo> segments) {
+    long nextOffset = output.getBaseOffset();
+    for (SegmentInfo input : segments) {
+      if (input.getBaseOffset() == nextOffset && nextOffset < output.getEndOffset()) {
+        List<Copy> copies = listCopies(input.getEpoch());
+        boolean isIntact =
+            output.getEpoch() == compaction.getOutputEpoch()
+                ? !lists.wasDeletedSomewhere(input, copies)
+                : copies.size() >= ReplicaSet.FULL_SIZE;
+        if (!isIntact || !lists.isReadable(lists.correctReplicas(input, copies))) {
+          return false;
+        }
+        nextOffset = input.getEndOffset();
+      }
+    }
+    return nextOffset >= output.getEndOffset();
+  }
+
+  private List<SegmentInfo> selectSegments(
+      List<SegmentInfo> outputs, boolean includesSourceActive) {
     var segmentsByBase = new TreeMap<Long, SegmentInfo>();
-    listNewOutputs().forEach(output -> addUnlessOverlapping(segmentsByBase, output));
+    outputs.forEach(output -> addUnlessOverlapping(segmentsByBase, output));
     var segments = new ArrayList<>(source.sealed());
     segments.replaceAll(segment ->
         segment.getEpoch() < 0 || isSuperseded(segment.getEpoch())
@@ -175,7 +208,7 @@ final class RangeEvidence {
   private boolean showsEndOf(SegmentInfo active) {
     List<Copy> copies = listCopies(active.getEpoch());
     ReplicaSet listed = ReplicaSet.fromSegment(active);
-    // An uncommitted entry of the source can name other replicas than the committed one did.
+    // A repair has moved the segment, which follows its seal.
     boolean hasOtherReplicas =
         !copies.isEmpty()
             && copies.stream()

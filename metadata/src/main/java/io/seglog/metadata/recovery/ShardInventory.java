@@ -34,13 +34,16 @@ public final class ShardInventory {
   private final Map<TopicId, ObservedTopicName> namesByTopic = new TreeMap<>();
   private final Set<BrokerIdentity> processes = new HashSet<>();
 
-  /** Records that {@code broker} holds {@code entries}, which may be one of several pages. */
-  public void addEntries(BrokerIdentity broker, List<ShardInventoryPage.Entry> entries) {
+  private long maxTimeMillis;
+
+  /** Records that {@code broker} holds the entries of {@code page}, which may be one of several. */
+  public void addPage(BrokerIdentity broker, ShardInventoryPage page) {
+    maxTimeMillis = Math.max(maxTimeMillis, page.getTimeMillis());
     processes.add(broker);
     BrokerIdentity storage =
         examinedById.computeIfAbsent(
             broker.getStorageId(), _ -> broker.toBuilder().clearIncarnation().build());
-    for (ShardInventoryPage.Entry entry : entries) {
+    for (ShardInventoryPage.Entry entry : page.getEntriesList()) {
       entriesByRange
           .computeIfAbsent(RangeId.fromKey(entry.getRange()), _ -> new ArrayList<>(3))
           .add(new Entry(storage, entry.getReplicas()));
@@ -51,6 +54,11 @@ public final class ShardInventory {
             BinaryOperator.maxBy(Comparator.comparingInt(ObservedTopicName::getRangeCount)));
       }
     }
+  }
+
+  /** Returns a time that follows every listed append, provided that one clock is right. */
+  long getMaxTimeMillis() {
+    return maxTimeMillis;
   }
 
   /** Returns the names that running leaders and followers know. */

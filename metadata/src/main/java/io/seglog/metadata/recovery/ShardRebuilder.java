@@ -2,6 +2,7 @@ package io.seglog.metadata.recovery;
 
 import com.google.protobuf.ByteString;
 import io.seglog.membership.ShardIntervals;
+import io.seglog.metadata.hosting.CapturedLog;
 import io.seglog.metadata.recovery.ShardInventory.Copy;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.RecoveredState;
@@ -48,11 +49,12 @@ public final class ShardRebuilder {
    * @param shard the shard's id and interval, and the number of the new generation
    * @param storages data directories that count as missing unless the inventory has them
    */
-  public record Inputs(ShardInfo shard, List<BrokerIdentity> storages, long nowMillis) {}
+  public record Inputs(ShardInfo shard, List<BrokerIdentity> storages) {}
 
   private final ShardState state;
   private final ShardInventory inventory;
   private final Inputs inputs;
+  private final long timeMillis;
   private final ReplicaLists lists;
   private final RecoveredState recovered;
   private final ShardGeneration.Builder generation = ShardGeneration.newBuilder();
@@ -69,6 +71,10 @@ public final class ShardRebuilder {
     // The source may predate a split.
     state.retainInterval(
         inputs.shard().getFirstHash(), inputs.shard().getLastHash(), ShardListener.NONE);
+    new UnprovenCommands(state, inventory)
+        .applyBatches(
+            source.unprovenCommands().stream().map(CapturedLog::parseBatch).toList(), report);
+    timeMillis = inventory.getMaxTimeMillis();
     lists = new ReplicaLists(inventory, listMissingStorages());
     lists.missingStorages().forEach(storage -> unexaminedIds.add(storage.getStorageId()));
     unexaminedIds.addAll(state.getGeneration().getUnexaminedStorageIdsList());
@@ -84,17 +90,17 @@ public final class ShardRebuilder {
         .forEach((topicId, observed) ->
             foundRangeCounts.computeIfPresent(
                 topicId, (_, count) -> Math.max(count, observed.getRangeCount())));
-    new TopicAdopter(state, recovered, inputs.shard(), report)
+    new TopicAdopter(state, recovered, report)
         .addUnknownTopics(foundRangeCounts.keySet(), inventory.getNamesByTopic());
-    if (source.isBackup()) {
-      protectDeletedTopics();
-    }
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
     boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
+    if (mayLag) {
+      protectDeletedTopics();
+    }
     // No survivor can prove that it received the last commit, which may have opened a segment.
     var findings =
         new ChainBuilder.Findings(
-            mayLag, lists.missingStorages().size() >= MIN_COPY_COUNT, source.isBackup());
+            mayLag, lists.missingStorages().size() >= MIN_COPY_COUNT, source.mayLag());
     generation.setLeavesGaps(findings.mayHideSegments() || state.hasPendingGaps());
     topics.forEach(topic -> rebuildTopic(topic, findings));
     report
@@ -113,12 +119,22 @@ public final class ShardRebuilder {
     return generation.getFirstEpoch();
   }
 
+  /**
+   * Returns the time from which the rebuilt state ages. It is the latest of the brokers' clocks, so
+   * no wrong one expires anything early. The new leader lowers seal times that lie in the future.
+   */
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
   public List<ProducerReplay> listProducerReplays() {
     return replays;
   }
 
   public List<ByteString> encodeSnapshot() {
-    rangesByTopic.forEach(recovered::replaceRanges);
+    rangesByTopic.forEach((topic, ranges) ->
+        recovered.replaceRanges(topic, ranges, topic.isDeleting() && !isRevived(topic)));
+    recovered.renewOffsets(timeMillis);
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
   }
 
@@ -163,6 +179,14 @@ public final class ShardRebuilder {
             .anyMatch(index -> collectEvidence(topic, index).showsLaterChange());
   }
 
+  /** No segment opens in a marked topic, unless a recovery from an older source has revived it. */
+  private boolean isRevived(Topic topic) {
+    return IntStream.range(0, countRanges(topic))
+        .anyMatch(index ->
+            inventory.listCopies(topic.getId().getRangeId(index)).stream()
+                .anyMatch(copy -> copy.replica().getEpoch() > getRange(topic, index).getEpoch()));
+  }
+
   private Range getRange(Topic topic, int index) {
     return index < topic.getRangeCount()
         ? topic.getRange(index)
@@ -183,14 +207,14 @@ public final class ShardRebuilder {
         state.getGeneration(),
         inventory.listCopies(topic.getId().getRangeId(index)),
         lists,
-        inputs.nowMillis());
+        timeMillis);
   }
 
   private void rebuildTopic(Topic topic, ChainBuilder.Findings findings) {
     var ranges = new ArrayList<RangeRecord.Builder>();
     for (int index = 0; index < countRanges(topic); index++) {
       RangeEvidence evidence = collectEvidence(topic, index);
-      var builder = new ChainBuilder(evidence, lists, findings, inputs.nowMillis());
+      var builder = new ChainBuilder(evidence, lists, findings, timeMillis);
       Chain chain = builder.buildChain(topic.getFirstEpoch());
       ranges.add(recovered.encodeRange(getRange(topic, index), chain));
       planProducerReplay(topic.getId().getRangeId(index), ranges.getLast(), evidence, chain);
@@ -244,7 +268,7 @@ public final class ShardRebuilder {
             .toList());
   }
 
-  /** A recovery since the backup may have revived a topic that counts as deleted or replaced. */
+  /** A recovery since the source may have revived a topic that counts as deleted or replaced. */
   private void protectDeletedTopics() {
     foundRangeCounts.forEach((topicId, rangeCount) -> {
       if (state.getTopics().resolveTopic(topicId.toKey()).isFailure()) {

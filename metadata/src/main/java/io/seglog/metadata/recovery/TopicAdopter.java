@@ -1,14 +1,13 @@
 package io.seglog.metadata.recovery;
 
-import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.state.RecoveredState;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.CreateTopic;
 import io.seglog.protocol.message.ObservedTopicName;
 import io.seglog.protocol.message.Operation;
-import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRecoveryReport;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -19,10 +18,7 @@ import java.util.stream.Stream;
 
 /** Adds the topics that have data replicas, and that the source of a recovery lacks. */
 record TopicAdopter(
-    ShardState state,
-    RecoveredState recovered,
-    ShardInfo shard,
-    ShardRecoveryReport.Builder report) {
+    ShardState state, RecoveredState recovered, ShardRecoveryReport.Builder report) {
   static final int MAX_REPORTED_NAME_COUNT = 100;
 
   /**
@@ -41,9 +37,13 @@ record TopicAdopter(
   }
 
   /** The source also remembers the topics that were deleted recently. */
-  private boolean isUnknown(TopicId topicId) {
+  static boolean isUnknown(ShardState state, TopicId topicId) {
     var create = CreateTopic.newBuilder().setTopicId(topicId.toKey());
     return !state.isChangeDecided(Operation.newBuilder().setCreateTopic(create).build());
+  }
+
+  private boolean isUnknown(TopicId topicId) {
+    return isUnknown(state, topicId);
   }
 
   private void addNamedTopic(TopicId topicId, ObservedTopicName observed) {
@@ -62,13 +62,9 @@ record TopicAdopter(
   }
 
   private void addUnnamedTopic(TopicId topicId) {
-    // A lookup by name must reach this shard, so the name's hash has to lie in its interval.
     String name =
-        Stream.iterate(0, number -> number + 1)
-            .map(number -> "recovered-" + topicId + (number == 0 ? "" : "-" + number))
-            .filter(candidate ->
-                Operations.isOwnedBy(Operations.createLookup(candidate), shard)
-                    && state.getTopics().findTopic(candidate) == null)
+        Stream.iterate(TopicNames.formatRecoveredName(topicId), candidate -> candidate + "0")
+            .filter(candidate -> state.getTopics().findTopic(candidate) == null)
             .findFirst()
             .orElseThrow();
     recovered.addTopic(name, topicId, /* firstEpoch= */ 0);

@@ -8,6 +8,7 @@ import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.ShardGeneration;
 import io.seglog.protocol.message.shard.ChainRecord;
+import io.seglog.protocol.message.shard.GroupRecord;
 import io.seglog.protocol.message.shard.RangeRecord;
 import io.seglog.protocol.message.shard.TopicRecord;
 import java.util.ArrayList;
@@ -101,13 +102,16 @@ public final class RecoveredState {
   }
 
   /** Gives {@code topic} the {@code ranges}, and suspends its retention and compaction. */
-  public void replaceRanges(Topic topic, List<RangeRecord.Builder> ranges) {
+  public void replaceRanges(Topic topic, List<RangeRecord.Builder> ranges, boolean isDeleting) {
     TopicRecord.Builder record =
         topic.toRecord().toBuilder()
             .setVersion(topic.getVersion() + counterIncrement)
             .setCleanupSuspended(true)
             .clearRanges();
     ranges.forEach(record::addRanges);
+    if (!isDeleting) {
+      record.clearDeleteRequestId();
+    }
     state.getTopics().removeTopic(topic);
     state.getTopics().addTopic(record);
   }
@@ -115,6 +119,21 @@ public final class RecoveredState {
   /** Returns a range that has never had a segment. */
   public static Range createRange(Topic topic, int leaderId) {
     return new Range(topic.getFirstEpoch(), leaderId);
+  }
+
+  /** Restarts the retention of each group's offsets, since the lost log may have later commits. */
+  public void renewOffsets(long timeMillis) {
+    OffsetTable offsets = state.getOffsets();
+    List<GroupRecord> records = offsets.listEntries().stream().map(GroupEntry::toRecord).toList();
+    offsets.listTopicIds().forEach(offsets::removeEntries);
+    for (GroupRecord record : records) {
+      long expiryMillis =
+          Expiry.computeExpiryMillis(timeMillis, record.getAdvance().getRetentionMillis());
+      offsets.addEntry(
+          record.toBuilder()
+              .setExpiryMillis(Math.max(record.getExpiryMillis(), expiryMillis))
+              .build());
+    }
   }
 
   /** Fences the groups' coordinators, and encodes the state. Call it once, and last. */

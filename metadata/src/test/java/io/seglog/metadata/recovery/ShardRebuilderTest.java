@@ -87,6 +87,7 @@ class ShardRebuilderTest {
           replica never written  | 1:0-@012            | 1:0-5s@0 3:9-12s@0                  | 234 | 0 1:0-5@01?2? 2:5-9@2?3?4? 3:9-12@0 end=G12
           later compaction       | 1:0-5@012 2:5-@012  | 1:0-5s@2 -1:0-9s@345 3:9-12s@012    | -   | 0 -1:0-9@345 3:9-12@012 end=12
           two passes             | 1:0-@012            | -1:0-5s@0 -2:0-9s@345 -3:9-12s@012  | -   | 0 -2:0-9@345 -3:9-12@012 end=12
+          uncommitted output     | 1:0-5@012 2:5-9@012 | 1:0-5s@012 2:5-9s@012 -1:0-9s@3     | -   | 0 1:0-5@012 2:5-9@012 end=9
           unfinished output      | 1:0-5@012           | 1:0-5s@012 -1:0-3@345               | -   | 0 1:0-5@012 end=5
           uncommitted seal       | 1:0-4@012           | 1:0-5s@012 2:5-9s@012               | -   | 0 1:0-5@012 2:5-9@012 end=9
           uncommitted opening    | 1:0-@012            | 1:0-5@345                           | -   | 0 1:0-5@345 end=5
@@ -238,7 +239,7 @@ class ShardRebuilderTest {
   private static ShardState rebuildState(
       ShardState source, String replicas, String missingIds, int generation, boolean mayLag) {
     return rebuildState(
-        new RecoverySource("a test", mayLag, /* isBackup= */ false, () -> source),
+        new RecoverySource("a test", mayLag, () -> source, List.of()),
         replicas,
         missingIds,
         generation);
@@ -252,13 +253,15 @@ class ShardRebuilderTest {
       if (missingIds.contains(String.valueOf(brokerId))) {
         absentMembers.add(createIdentity(brokerId));
       } else {
-        inventory.addEntries(createIdentity(brokerId), List.of(createEntry(replicas, brokerId)));
+        inventory.addPage(
+            createIdentity(brokerId),
+            ShardInventoryPage.newBuilder().addEntries(createEntry(replicas, brokerId)).build());
       }
     }
     ShardInfo shard =
         ShardInfo.newBuilder().setLastHash(Integer.MAX_VALUE).setGeneration(generation).build();
     var rebuilder =
-        new ShardRebuilder(source, inventory, new ShardRebuilder.Inputs(shard, absentMembers, 0));
+        new ShardRebuilder(source, inventory, new ShardRebuilder.Inputs(shard, absentMembers));
     return ShardSnapshots.decodeState(0, rebuilder.encodeSnapshot());
   }
 
@@ -285,7 +288,7 @@ class ShardRebuilderTest {
 
   private static RecoverySource createBackup(String segments) {
     ShardState state = createState(segments);
-    return new RecoverySource("a backup", /* mayLag= */ true, /* isBackup= */ true, () -> state);
+    return new RecoverySource("a backup", /* mayLag= */ true, () -> state, List.of());
   }
 
   private static ShardState createState(String segments) {

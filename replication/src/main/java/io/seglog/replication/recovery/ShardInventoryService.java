@@ -160,6 +160,7 @@ public final class ShardInventoryService {
       replicaCount += replicas.getReplicasCount();
       pageEntry.setRange(entry.getKey().toKey()).setReplicas(replicas.build().toByteString());
     }
+    page.setTimeMillis(loop.environment().clock().getEpochMillis());
     recoveries.awaitDurability(result -> call.sendResult(result.map(_ -> page.build())));
   }
 

@@ -230,7 +230,8 @@ record BrokerManager(
     if (status.getHasProducerBacklog()) {
       reportProgress(command, status, PRODUCER_BACKLOG);
     } else {
-      removeMember(command, member.identity());
+      membership.removeEmptiedMember(
+          member.identity(), reportExclusion(member.getBrokerId(), command::sendResult));
     }
   }
 

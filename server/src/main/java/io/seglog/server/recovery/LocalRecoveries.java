@@ -182,17 +182,15 @@ final class LocalRecoveries {
       ByteString state) {
     Result<Empty> check = backups.checkBackup(backup, shard);
     if (check.isSuccess()) {
-      // No log names the directories that have joined and been replaced since the backup.
       recovery.recoverShard(
           shard,
           survey,
           new RecoverySource(
               ShardBackups.describeBackup(backup),
               /* mayLag= */ true,
-              /* isBackup= */ true,
-              () -> ShardSnapshots.decodeState(shard.getShardId(), List.of(state))),
-          backup.getPosition().getTerm(),
-          control.membership().listLostStorages());
+              () -> ShardSnapshots.decodeState(shard.getShardId(), List.of(state)),
+              /* unprovenCommands= */ List.of()),
+          backup.getPosition().getTerm());
     }
     return check;
   }
@@ -214,14 +212,13 @@ final class LocalRecoveries {
     recovery.recoverShard(
         shard,
         survey,
-        new RecoverySource(
+        RecoverySource.fromLog(
             "the log %son broker %d, up to index %d"
                 .formatted(hasOwnLog ? "" : "of the parent ", getLocalId(), position.getIndex()),
             missesKnownCommit || survey.findRespondent(ShardReplicaSummary::getCurrent).isEmpty(),
-            /* isBackup= */ false,
-            () -> RecoverySource.replayLog(shardId, log.get())),
-        position.getTerm(),
-        List.of());
+            shardId,
+            log.get()),
+        position.getTerm());
     return Result.DONE;
   }
 

@@ -51,18 +51,18 @@ final class ReplicaReader {
     FanOut.<Member, Optional<Member>>collectResults(
         members,
         (member, done) -> {
-          var entries = new ArrayList<ShardInventoryPage.Entry>();
+          var pages = new ArrayList<ShardInventoryPage>();
           limiter.<Result<Empty>>submitTask(
               taskDone ->
                   readPage(
                       member,
                       0,
                       ShardInventoryRequest.newBuilder().setShardId(shardId),
-                      entries,
+                      pages,
                       taskDone),
               result -> {
                 if (result.isSuccess()) {
-                  inventory.addEntries(member.identity(), entries);
+                  pages.forEach(page -> inventory.addPage(member.identity(), page));
                 }
                 done.accept(
                     result.hasErrorCode(ErrorCode.STORAGE_FAILED)
@@ -91,7 +91,7 @@ final class ReplicaReader {
       Member member,
       int loopIndex,
       ShardInventoryRequest.Builder request,
-      List<ShardInventoryPage.Entry> entries,
+      List<ShardInventoryPage> pages,
       Consumer<Result<Empty>> callback) {
     if (loopIndex == member.info().getDataLoopCount()) {
       callback.accept(Result.DONE);
@@ -105,7 +105,7 @@ final class ReplicaReader {
         Result.forwardFailure(
             callback,
             page -> {
-              entries.addAll(page.getEntriesList());
+              pages.add(page);
               if (page.getBroker().getStorageId() != member.identity().getStorageId()) {
                 callback.accept(
                     Result.ofFailure(
@@ -116,11 +116,11 @@ final class ReplicaReader {
                 readPage(
                     member,
                     loopIndex,
-                    request.setAfter(entries.getLast().getRange()),
-                    entries,
+                    request.setAfter(page.getEntriesList().getLast().getRange()),
+                    pages,
                     callback);
               } else {
-                readPage(member, loopIndex + 1, request.clearAfter(), entries, callback);
+                readPage(member, loopIndex + 1, request.clearAfter(), pages, callback);
               }
             }));
   }

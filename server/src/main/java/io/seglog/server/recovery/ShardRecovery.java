@@ -6,7 +6,6 @@ import io.seglog.metadata.recovery.RecoverySource;
 import io.seglog.metadata.recovery.ShardInventory;
 import io.seglog.metadata.recovery.ShardRebuilder;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
@@ -15,7 +14,6 @@ import io.seglog.replication.ReplicationSettings;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
 import io.seglog.server.recovery.ShardSurvey.Respondent;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,14 +71,8 @@ public final class ShardRecovery {
    * {@code survey} must have two voter candidates, one of which is the local broker.
    *
    * @param sourceTerm the last term of the source
-   * @param formerStorages directories that may have had replicas, beside those in {@code survey}
    */
-  void recoverShard(
-      ShardInfo shard,
-      ShardSurvey survey,
-      RecoverySource source,
-      long sourceTerm,
-      List<BrokerIdentity> formerStorages) {
+  void recoverShard(ShardInfo shard, ShardSurvey survey, RecoverySource source, long sourceTerm) {
     long foundingTerm =
         FoundingTerms.generateNextTerm(
             Math.max(
@@ -112,10 +104,10 @@ public final class ShardRecovery {
                   Stream.of(
                           failedMembers.stream().map(Member::identity),
                           survey.streamPossiblyMissingStorages(),
-                          formerStorages.stream())
+                          // No source names those that were first used after its last entry.
+                          control.membership().listLostStorages().stream())
                       .flatMap(Function.identity())
-                      .toList(),
-                  getEpochMillis());
+                      .toList());
           step = Step.REBUILD;
           runOnWorker(
               () -> new ShardRebuilder(source, inventory, inputs),
@@ -136,7 +128,7 @@ public final class ShardRecovery {
     long lifetimeNanos = broker.context().settings().getValue(ReplicationSettings.PRODUCER_EXPIRY);
     reader.replayProducers(
         rebuilder.listProducerReplays(),
-        getEpochMillis() + TimeUnit.NANOSECONDS.toMillis(lifetimeNanos),
+        rebuilder.getTimeMillis() + TimeUnit.NANOSECONDS.toMillis(lifetimeNanos),
         continueWith(_ ->
             runOnWorker(
                 rebuilder::encodeSnapshot,
@@ -170,9 +162,5 @@ public final class ShardRecovery {
 
   private <T> Consumer<Result<T>> continueWith(Consumer<T> nextStep) {
     return Result.forwardFailure(callback, nextStep);
-  }
-
-  private long getEpochMillis() {
-    return control.environment().clock().getEpochMillis();
   }
 }

@@ -367,7 +367,7 @@ class ShardRecoveryTest {
 
     ShardRecoveryReport report = fixture.recoverShard().getReport();
 
-    assertThat(report.getUnnamedTopicNamesList()).containsExactly("recovered-" + laterId);
+    assertThat(report.getUnnamedTopicNamesList()).containsExactly("recovered-" + laterId + "-0");
     assertThat(report.getAddedRangeCount()).isOne();
     assertThat(report.getGapRangeCount()).isZero();
     fixture.awaitAppends();
@@ -376,7 +376,7 @@ class ShardRecoveryTest {
     fixture.awaitHealth();
     fixture.verifyAllRecords();
     fixture.<Empty>requireSuccess(
-        callback -> fixture.admin.deleteTopic("recovered-" + laterId, callback));
+        callback -> fixture.admin.deleteTopic("recovered-" + laterId + "-0", callback));
     fixture.runSeconds(5);
     assertThat(fixture.findStoredPositions(fixture.cluster.getBrokers()))
         .noneMatch(position -> position.rangeId().getTopicId().equals(laterId));

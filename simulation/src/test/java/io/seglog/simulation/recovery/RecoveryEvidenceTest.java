@@ -1,0 +1,164 @@
+package io.seglog.simulation.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
+import io.seglog.protocol.message.CommitOffsets;
+import io.seglog.protocol.message.CommittedOffset;
+import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.ManageBrokerRequest;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardRecoveryReport;
+import io.seglog.simulation.cluster.SimulatedBroker;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One clock, an old source and a short list of lost disks justify no deletion. */
+class RecoveryEvidenceTest {
+  private static final long SEED = Long.getLong("simulation.seed", 1);
+  private static final String TOPIC = "events";
+
+  @ParameterizedTest(name = "slowBrokerIndex={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void expiresNoRecordBySlowClockOfOneBroker(int slowBrokerIndex) {
+    var fixture = new RecoveryFixture(SEED, 3);
+    fixture.createTopic(TOPIC, 1, Map.of("segment.bytes", "8192", "retention.ms", "86400000"));
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.appendRecords(TOPIC, 1, 40);
+    SimulatedBroker slowBroker = fixture.cluster.getBrokers().get(slowBrokerIndex);
+    slowBroker.getMachine().shiftWallClock(Duration.ofDays(-2));
+
+    recoverFromBackup(fixture, backup);
+    fixture.resumeCleanup(false);
+    fixture.runSeconds(60);
+
+    fixture.verifyAllRecords();
+  }
+
+  @Test
+  void restartsRetentionOfOffsetsInOldBackup() {
+    var fixture = new RecoveryFixture(SEED, 3);
+    GroupTopic key =
+        GroupTopic.newBuilder()
+            .setGroup("readers")
+            .setTopicId(fixture.createTopic(TOPIC, 1, Map.of()).getTopicId())
+            .build();
+    var advance =
+        AdvanceGroupEpoch.newBuilder().setKey(key).setRequestId(1).setRetentionMillis(60_000);
+    long epoch =
+        fixture
+            .submitOperation(Operation.newBuilder().setAdvanceGroupEpoch(advance))
+            .getValue()
+            .getGroupOffsets()
+            .getEpoch();
+    commitOffset(fixture, key, epoch, 1);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    for (int offset = 2; offset <= 4; offset++) {
+      fixture.runSeconds(30);
+      commitOffset(fixture, key, epoch, offset);
+    }
+
+    recoverFromBackup(fixture, backup);
+
+    fixture.runSeconds(30);
+    assertThat(fetchOffsets(fixture, key))
+        .extracting(CommittedOffset::getOffset)
+        .containsExactly(1L);
+    fixture.runSeconds(60);
+    assertThat(fetchOffsets(fixture, key)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "usesBackup={0}")
+  @ValueSource(booleans = {false, true})
+  void countsLostDisksThatSourceDoesNotNameButNoEmptiedOnes(boolean usesBackup) {
+    var fixture = new RecoveryFixture(SEED, 3);
+    fixture.createTopic(TOPIC, 1, Map.of());
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    List<SimulatedBroker> added =
+        IntStream.range(0, 3).mapToObj(_ -> fixture.cluster.addBroker()).toList();
+    fixture.awaitHealth();
+    decommissionBroker(fixture, added.getFirst());
+    List<SimulatedBroker> lost = added.subList(1, 3);
+    for (SimulatedBroker broker : lost) {
+      broker.wipeDisk();
+      fixture.runSeconds(15);
+      assertThat(fixture.declareLost(broker, false)).matches(Result::isSuccess);
+      decommissionBroker(fixture, broker);
+      fixture.awaitHealth();
+    }
+
+    ShardRecoveryReport report;
+    if (usesBackup) {
+      report = recoverFromBackup(fixture, backup);
+    } else {
+      fixture.destroyRaftFiles(fixture.listMajority());
+      report = fixture.recoverShard().getReport();
+    }
+
+    assertThat(report.getMissingBrokerIdsList())
+        .isEqualTo(lost.stream().map(SimulatedBroker::getId).toList());
+    assertThat(report.getGapRangeCount()).isOne();
+  }
+
+  @Test
+  void servesUnnamedTopicsAfterSplits() {
+    var fixture = new RecoveryFixture(SEED, 3);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    for (int index = 0; index < 8; index++) {
+      fixture.createTopic(TOPIC + index, 1, Map.of());
+      fixture.appendRecords(TOPIC + index, 1, 2);
+    }
+    assertThat(recoverFromBackup(fixture, backup).getUnnamedTopicCount()).isEqualTo(8);
+
+    for (int shardId : List.of(0, 1, 0)) {
+      ShardSplitTest.splitShard(fixture, shardId);
+    }
+
+    assertThat(
+            fixture
+                .<DescribeClusterResponse>requireSuccess(fixture.admin::describeCluster)
+                .getShardsCount())
+        .isEqualTo(4);
+    fixture.verifyAllRecords();
+  }
+
+  private static ShardRecoveryReport recoverFromBackup(
+      RecoveryFixture fixture, ShardBackup backup) {
+    ShardInfo shard = fixture.getShard();
+    fixture.destroyRaftFiles(fixture.listVoters());
+    return backup.recoverShard(shard).getReport();
+  }
+
+  private static void decommissionBroker(RecoveryFixture fixture, SimulatedBroker broker) {
+    fixture.cluster.getOperator().startAction(broker, ManageBrokerRequest.Action.DECOMMISSION);
+    fixture.simulator.runUntil(
+        () -> !fixture.cluster.getBrokers().contains(broker), Duration.ofMinutes(5));
+  }
+
+  private static void commitOffset(
+      RecoveryFixture fixture, GroupTopic key, long epoch, long offset) {
+    var commit =
+        CommitOffsets.newBuilder()
+            .setSequence(offset)
+            .addOffsets(CommittedOffset.newBuilder().setOffset(offset));
+    commit.getWriterBuilder().setKey(key).setEpoch(epoch);
+    assertThat(fixture.submitOperation(Operation.newBuilder().setCommitOffsets(commit)))
+        .matches(Result::isSuccess);
+  }
+
+  private static List<CommittedOffset> fetchOffsets(RecoveryFixture fixture, GroupTopic key) {
+    return fixture
+        .submitOperation(Operation.newBuilder().setFetchOffsets(key))
+        .getValue()
+        .getGroupOffsets()
+        .getOffsetsList();
+  }
+}
