@@ -5,7 +5,8 @@ number, and has one producer, 2 ranges, 2 client transactions, a timeout,
 reconnects and seals. A sent message may arrive at any later time, repeatedly,
 or never.
 
-Not covered: the register, group offsets, expiry, compaction, the lookup of
+Not covered: a commit with an unanswered batch, a client that repeats a batch on
+its connection without a response, the register, group offsets, expiry, compaction, the lookup of
 aborts in sealed segments, and the seal protocol itself.
 
 Each mutation drops one rule and must yield a counterexample, which is printed
@@ -41,7 +42,7 @@ VERSION_1_MUTATIONS = (
     "replaced_leader_answers_add",
     "add_replaces_register_read",
     "read_discards_concurrent_add",
-    "client_aborts_without_epoch_bump",
+    "batch_after_abort_needs_no_repetition",
 )
 DATA, MARKER, ADD, END = "DATA", "MARKER", "ADD", "END"
 
@@ -70,7 +71,9 @@ class Range(NamedTuple):
 
 class Message(NamedTuple):
     kind: str
-    number: int  # NO_NUMBER if the connection that carries it has no number.
+    # NO_NUMBER if the connection that carries it has no number. A version 1 batch has the lowest
+    # number that its repetition has proved.
+    number: int
     range_index: int = NO_NUMBER
     epoch: int = 0
     transaction: int = NO_NUMBER
@@ -147,11 +150,8 @@ def generate_client_steps(
         if acknowledged_count == range_count:
             yield f"{name} commits", s._replace(requests=s.requests + (COMMIT,))
         if s.sent_count > 0:
-            # Since KIP-360, a version 1 client that gives up a batch also bumps its epoch.
-            bumps_epoch = (version == 1 and acknowledged_count < s.sent_count
-                           and mutation != "client_aborts_without_epoch_bump")
-            yield f"{name} aborts", s._replace(
-                requests=s.requests + (FENCE if bumps_epoch else ABORT,), is_add_answered=False)
+            # As librdkafka does, the client keeps its epoch although it may give up a batch.
+            yield f"{name} aborts", s._replace(requests=s.requests + (ABORT,), is_add_answered=False)
         return
     end = Message(END, number, epoch=s.epoch, outcome=s.requests[-1])
     yield f"{name} sends EndTxn", s._replace(messages=s.messages | {end})
@@ -198,7 +198,10 @@ def generate_add_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[str
         answered = s._replace(is_add_answered=s.is_add_answered or is_awaited)
         begun = r.begun
         if begun and begun.epoch == message.epoch:
-            begun = begun._replace(number=max(begun.number, number))
+            is_reading = begun.running_read is not None
+            if number > (begun.running_read if is_reading else begun.number) and not (
+                    is_reading and mutation == "read_discards_concurrent_add"):
+                begun = None
         elif mutation == "add_replaces_register_read":
             begun = BegunNumber(message.epoch, number)
         yield f"range {index} gets number {number}", set_range(answered, index, r._replace(begun=begun))
@@ -210,8 +213,7 @@ def generate_read_steps(s: ParticipantState, mutation: str) -> Iterator[tuple[st
     """A read that refuses its batch changes no state, so only the others are steps."""
     for index, r in enumerate(s.ranges):
         if r.begun and r.begun.running_read is not None:
-            added_number = NO_NUMBER if mutation == "read_discards_concurrent_add" else r.begun.number
-            begun = BegunNumber(r.begun.epoch, max(added_number, r.begun.running_read))
+            begun = BegunNumber(r.begun.epoch, r.begun.running_read)
             yield f"range {index} completes its read", set_range(s, index, r._replace(begun=begun))
         is_added = s.begun_number == len(s.outcomes) and index in s.added_ranges
         for epoch in sorted({m.epoch for m in s.messages if m.kind == DATA and m.range_index == index}):
@@ -233,6 +235,12 @@ def generate_append_steps(
             if not r.begun or r.begun.epoch != message.epoch or r.begun.running_read is not None:
                 continue
             number = r.begun.number
+            abort_end = max((n + 1 for n, outcome in enumerate(s.outcomes[:number]) if outcome != COMMIT), default=0)
+            if max(message.epoch, message.number) < abort_end and mutation != "batch_after_abort_needs_no_repetition":
+                if message.transaction == s.transaction == len(s.requests):
+                    yield f"the client repeats its batch for range {index}", s._replace(
+                        messages=s.messages | {message._replace(number=abort_end)})
+                continue
         label = f"range {index} appends the batch of transaction {message.transaction}"
         batch = Record(DATA, number, message.transaction)
         is_open = r.open_number != NO_NUMBER

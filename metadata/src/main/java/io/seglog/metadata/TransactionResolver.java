@@ -8,6 +8,17 @@ import java.util.function.Consumer;
 
 /** How a participant learns the outcomes of its open transactions. Confined to one event loop. */
 public interface TransactionResolver {
+  /** The identity with which a producer has sent a batch, and the range of that batch. */
+  record BatchSender(
+      long producerId, short epoch, boolean isVersion2, String topicName, int rangeIndex) {}
+
+  /**
+   * An open transaction.
+   *
+   * @param abortEndNumber the number after the last aborted one of its id, or 0
+   */
+  record BegunNumber(long number, long abortEndNumber) {}
+
   /**
    * Asks the coordinator to send the outcome to this loop. It is a hint: it may be lost, may be
    * repeated, and nothing waits for it.
@@ -28,10 +39,9 @@ public interface TransactionResolver {
       TransactionKey transaction, long ageMillis, Consumer<Result<TransactionOutcome>> callback);
 
   /**
-   * Reads, linearizably, the open transaction to which a version 1 producer has added a range. It
-   * fails for good if the producer is fenced or has none. {@code callback} runs as for {@link
-   * #resolveOutcome}.
+   * Reads, linearizably, the open transaction that {@code sender} may write in its range. It fails
+   * for good if the producer is fenced, or that transaction has ended or has not added the range.
+   * {@code callback} runs as for {@link #resolveOutcome}.
    */
-  void readBegunNumber(
-      long producerId, short producerEpoch, int rangeHash, Consumer<Result<Long>> callback);
+  void readBegunNumber(BatchSender sender, Consumer<Result<BegunNumber>> callback);
 }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param isClientInLocalDatacenter whether the client is known to be in this broker's data center
  * @param awaitsSegment whether the append waits, or fails, if its range has no writable segment
  * @param verdict the conclusion from an earlier {@link AppendListener#onComparisonRequired}
+ * @param minTransactionNumber no transaction with a lower number can have sent a version 1 batch
  * @param sender the connection whose share the batch counts toward, if a client has sent it
  */
 public record AppendOptions(
@@ -21,6 +22,7 @@ public record AppendOptions(
     RecordCheck recordCheck,
     @Nullable Verdict verdict,
     TransactionMode transactionMode,
+    long minTransactionNumber,
     @Nullable AppendSender sender) {
 
   /** When the {@link BatchOrder#OLDEST} batch of a known producer may follow a sequence gap. */
@@ -67,6 +69,7 @@ public record AppendOptions(
         RecordCheck.NONE,
         /* verdict= */ null,
         TransactionMode.NONE,
+        /* minTransactionNumber= */ 0,
         sender);
   }
 
@@ -87,6 +90,22 @@ public record AppendOptions(
     return mode == transactionMode
         ? this
         : copyOptions(awaitsSegment, order, gapPolicy, recordCheck, verdict, mode);
+  }
+
+  public AppendOptions withMinTransactionNumber(long number) {
+    return number == minTransactionNumber
+        ? this
+        : new AppendOptions(
+            writerKey,
+            isClientInLocalDatacenter,
+            awaitsSegment,
+            order,
+            gapPolicy,
+            recordCheck,
+            verdict,
+            transactionMode,
+            number,
+            sender);
   }
 
   /** An append with a verdict precedes those that wait for a segment, which arrived after it. */
@@ -116,6 +135,7 @@ public record AppendOptions(
         check,
         newVerdict,
         mode,
+        minTransactionNumber,
         sender);
   }
 }

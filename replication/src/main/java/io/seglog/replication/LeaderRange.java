@@ -1,6 +1,8 @@
 package io.seglog.replication;
 
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionOutcome;
 import java.util.function.Consumer;
 
 /**
@@ -26,4 +28,10 @@ public interface LeaderRange extends ReadableRange {
    * that ended before this call. It waits at most a second for their outcomes and markers.
    */
   void resolveTransactions(Runnable callback);
+
+  /**
+   * Fences the producer of a transaction of this range unless that has ended, as its timeout would.
+   * Reports the outcome, or a temporary failure.
+   */
+  void abortTransaction(TransactionKey key, Consumer<Result<TransactionOutcome>> callback);
 }

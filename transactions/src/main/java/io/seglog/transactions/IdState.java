@@ -1,5 +1,7 @@
 package io.seglog.transactions;
 
+import io.seglog.metadata.TransactionResolver.BatchSender;
+import io.seglog.metadata.TransactionResolver.BegunNumber;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -11,9 +13,10 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdRecord;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A value of a transactional id's register, with its queries and its pure transitions. */
@@ -24,9 +27,6 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   static final int MAX_ABORT_COUNT = 1024;
 
   static final int MAX_GROUP_COUNT = 1024;
-
-  /** A version 1 transaction with this many ranges includes every range. */
-  static final int MAX_RANGE_COUNT = 1024;
 
   private static final long NO_OFFSET_CONNECTION = 0;
 
@@ -93,19 +93,26 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
         : Result.ofFailure(createUnknownFailure(transactionalId, producerId));
   }
 
-  /** Returns the transaction that a version 1 producer's batches join in a range. */
-  Result<Long> findBegunNumber(long producerId, short epoch, int rangeHash) {
-    boolean isAdded =
-        isCurrentBegun()
-            && (record.getRangeHashesCount() == MAX_RANGE_COUNT
-                || record.getRangeHashesList().contains(rangeHash));
-    return checkOwner(new TransactionalProducer(transactionalId, producerId, epoch))
+  /** Returns the transaction that the batches of {@code sender} join. */
+  Result<BegunNumber> findBegunNumber(BatchSender sender) {
+    var producer = new TransactionalProducer(transactionalId, sender.producerId(), sender.epoch());
+    boolean isOpen =
+        sender.isVersion2()
+            ? producer.computeNumber() == getCurrentNumber()
+            : isCurrentBegun()
+                && AddedRanges.containsRange(record, sender.topicName(), sender.rangeIndex());
+    long abortEndNumber =
+        record.getAbortsCount() == 0 ? 0 : getEnd(record.getAbortsList().getLast());
+    return checkOwner(producer)
         .flatMap(_ ->
-            isAdded
-                ? Result.ofValue(getCurrentNumber())
+            isOpen
+                ? Result.ofValue(new BegunNumber(getCurrentNumber(), abortEndNumber))
                 : Result.ofFailure(
-                    ErrorCode.INVALID_TRANSACTION_STATE,
-                    "no open transaction of epoch=%d includes the partition".formatted(epoch)));
+                    sender.isVersion2()
+                        ? ErrorCode.STALE_EPOCH
+                        : ErrorCode.INVALID_TRANSACTION_STATE,
+                    "no open transaction of epoch=%d includes the partition"
+                        .formatted(sender.epoch())));
   }
 
   /** InitProducerId. Returns the producer's first number. */
@@ -133,7 +140,7 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   Transition<NumberCheck> beginTransaction(
       TransactionalProducer producer,
       long connectionNumber,
-      List<Integer> rangeHashes,
+      Map<String, BitSet> rangeIndexesByTopic,
       @Nullable String group) {
     Result<Empty> ownership = checkOwner(producer);
     long number = getCurrentNumber();
@@ -141,12 +148,13 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
       return keepState(ownership.map(_ -> new NumberCheck(false, number)));
     }
     TransactionalIdRecord.Builder next = record.toBuilder().setBegunNumber(number);
-    next.clearRangeHashes()
-        .addAllRangeHashes(
-            Stream.concat(record.getRangeHashesList().stream(), rangeHashes.stream())
-                .distinct()
-                .limit(MAX_RANGE_COUNT)
-                .toList());
+    if (!AddedRanges.addRanges(next, rangeIndexesByTopic)) {
+      return keepState(
+          Result.ofFailure(
+              ErrorCode.INVALID_REQUEST,
+              "the partitions of a version 1 transaction may take at most %d bytes in its register"
+                  .formatted(AddedRanges.MAX_SIZE_BYTES)));
+    }
     if (group != null && !next.getGroupHashesList().contains(TopicNames.hashName(group))) {
       if (next.getGroupHashesCount() == MAX_GROUP_COUNT) {
         return keepState(
@@ -252,7 +260,8 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
               "transactional id %s has %d abort intervals, and the shards have no memory for more"
                   .formatted(Failures.quoteText(transactionalId), record.getAbortsCount())));
     }
-    TransactionalIdRecord.Builder next = record.toBuilder().clearGroupHashes().clearRangeHashes();
+    TransactionalIdRecord.Builder next =
+        AddedRanges.removeAllRanges(record.toBuilder()).clearGroupHashes();
     if (!commits) {
       // The producer may have given up a TxnOffsetCommit, without repeating it on a new connection.
       record
@@ -331,12 +340,12 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     if (TransactionNumbers.computeEpoch(next.getCurrentNumber()) == 0) {
       abortCurrent(next);
     }
-    return next.setPreviousNumber(mayContinue ? record.getOwnerNumber() : next.getCurrentNumber())
+    return AddedRanges.removeAllRanges(next)
+        .setPreviousNumber(mayContinue ? record.getOwnerNumber() : next.getCurrentNumber())
         .setOwnerNumber(next.getCurrentNumber())
         .clearRequestId()
         .clearBegunNumber()
         .clearGroupHashes()
-        .clearRangeHashes()
         .clearOffsetConnectionsByGroupHash();
   }
 

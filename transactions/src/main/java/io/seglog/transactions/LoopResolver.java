@@ -25,6 +25,7 @@ final class LoopResolver implements TransactionResolver {
   private final CoordinatorSelector selector;
   private final List<TransactionParticipant> unsentParticipants = new ArrayList<>();
   private final CoalescedTask sendTask;
+  private final SharedIssuerReads issuerReads;
 
   LoopResolver(
       TransactionCoordinator coordinator, RpcNode rpc, Membership membership, int loopIndex) {
@@ -34,6 +35,7 @@ final class LoopResolver implements TransactionResolver {
     this.loopIndex = loopIndex;
     selector = new CoordinatorSelector(membership, rpc.getEnvironment().clock());
     sendTask = new CoalescedTask(rpc.getEnvironment().eventLoop(), this::sendParticipants);
+    issuerReads = new SharedIssuerReads(coordinator, rpc.getEnvironment().eventLoop());
   }
 
   @Override
@@ -53,12 +55,10 @@ final class LoopResolver implements TransactionResolver {
   }
 
   @Override
-  public void readBegunNumber(
-      long producerId, short producerEpoch, int rangeHash, Consumer<Result<Long>> callback) {
-    Consumer<Result<Long>> respond = rpc.getEnvironment().eventLoop().bindCallback(callback);
-    coordinator
-        .getEventLoop()
-        .execute(() -> coordinator.readBegunNumber(producerId, producerEpoch, rangeHash, respond));
+  public void readBegunNumber(BatchSender sender, Consumer<Result<BegunNumber>> callback) {
+    issuerReads.readIssuer(
+        sender.producerId(),
+        result -> callback.accept(result.flatMap(state -> state.findBegunNumber(sender))));
   }
 
   private void sendParticipants() {

@@ -21,7 +21,8 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
+import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -151,12 +152,12 @@ public final class TransactionCoordinator {
   public void beginTransaction(
       TransactionalProducer producer,
       long connectionNumber,
-      List<Integer> rangeHashes,
+      Map<String, BitSet> rangeIndexesByTopic,
       @Nullable String group,
       Consumer<Result<NumberCheck>> callback) {
     updateState(
         producer,
-        state -> state.beginTransaction(producer, connectionNumber, rangeHashes, group),
+        state -> state.beginTransaction(producer, connectionNumber, rangeIndexesByTopic, group),
         callback);
   }
 
@@ -242,17 +243,6 @@ public final class TransactionCoordinator {
             report.accept(result);
           }
         });
-  }
-
-  /** As {@link TransactionResolver#readBegunNumber}. */
-  void readBegunNumber(
-      long producerId, short producerEpoch, int rangeHash, Consumer<Result<Long>> callback) {
-    ids.readIssuer(
-        producerId,
-        result ->
-            callback.accept(
-                result.flatMap(
-                    state -> state.findBegunNumber(producerId, producerEpoch, rangeHash))));
   }
 
   /** Reports the outcome of {@code transaction} by the result of a read of its issuer. */

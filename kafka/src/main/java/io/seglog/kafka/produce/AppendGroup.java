@@ -104,6 +104,7 @@ final class AppendGroup implements KafkaAppendListener {
             /* isClientInLocalDatacenter= */ false,
             sender)
         .withTransactionMode(append.getTransactionMode())
+        .withMinTransactionNumber(append.getMinTransactionNumber())
         .withOrder(append.getOrder(), gapPolicy)
         .withSegmentWait(mayAwaitSegment(tag));
   }

@@ -66,6 +66,7 @@ final class ForwardedBatch implements KafkaAppendListener {
             .setIndex(key.getIndex())
             .setTransactionMode(
                 ForwardAppend.TransactionMode.valueOf(options.transactionMode().name()))
+            .setMinTransactionNumber(options.minTransactionNumber())
             .setWriterKey(options.writerKey())
             .setSkipsSegmentWait(!options.awaitsSegment())
             .setOrder(ForwardAppend.Order.valueOf(options.order().name()));
@@ -113,6 +114,7 @@ final class ForwardedBatch implements KafkaAppendListener {
         AppendOptions.ofWriter(
                 request.getWriterKey(), /* isClientInLocalDatacenter= */ false, sender)
             .withTransactionMode(TransactionMode.valueOf(request.getTransactionMode().name()))
+            .withMinTransactionNumber(request.getMinTransactionNumber())
             .withOrder(BatchOrder.valueOf(request.getOrder().name()), GapPolicy.ALLOW)
             .withSegmentWait(!request.getSkipsSegmentWait()),
         readDuplicateCheck(request, batch),

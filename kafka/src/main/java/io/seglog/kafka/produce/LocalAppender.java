@@ -5,6 +5,7 @@ import io.seglog.kafka.produce.SequenceTracker.CompletedOffsets;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.RangeId;
 import io.seglog.replication.AppendOptions;
+import io.seglog.replication.TransactionMode;
 import io.seglog.replication.fairness.AppendSender;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,16 @@ public final class LocalAppender {
       @Nullable DuplicateCheck check,
       KafkaAppendListener listener,
       int tag) {
+    if (options.transactionMode() == TransactionMode.VERSION_1) {
+      loop.leaders()
+          .appendBatch(
+              rangeId,
+              batch,
+              options.withRecordCheck(AppendOptions.RecordCheck.REPEATED_SEQUENCE),
+              new TransactionRetryGuard(loop, listener),
+              tag);
+      return;
+    }
     switch (check) {
       case null -> loop.leaders().appendBatch(rangeId, batch, options, listener, tag);
       case SequenceReuse reuse ->

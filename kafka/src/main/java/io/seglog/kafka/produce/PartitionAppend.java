@@ -48,6 +48,7 @@ final class PartitionAppend {
   private @Nullable Route describedRoute;
   private @Nullable Route resendRoute;
   private TransactionMode transactionMode = TransactionMode.NONE;
+  private long minTransactionNumber;
   private boolean resendAfterRecovery;
   private boolean reported;
   private boolean forwarded;
@@ -107,6 +108,11 @@ final class PartitionAppend {
   /** Valid once the append is submitted. */
   TransactionMode getTransactionMode() {
     return transactionMode;
+  }
+
+  /** See {@link io.seglog.replication.AppendOptions#minTransactionNumber}. */
+  long getMinTransactionNumber() {
+    return minTransactionNumber;
   }
 
   /** Makes the leader compare the records of a valid batch if its sequence is repeated. */
@@ -198,6 +204,11 @@ final class PartitionAppend {
         // An abort removes the batches of an earlier epoch, so they need no comparison.
         transactionMode =
             produce.opensTransaction() ? TransactionMode.VERSION_2 : TransactionMode.VERSION_1;
+        if (transactionMode == TransactionMode.VERSION_1) {
+          minTransactionNumber =
+              Math.max(
+                  produce.getAddedNumber(), tracker.getRepetitions().recordSubmission(sequence));
+        }
       } else if (sequence.epoch() > 0) {
         duplicateCheck = tracker.getCompletedOffsets(sequence.producerId());
       } else if (digest != null) {
@@ -314,7 +325,15 @@ final class PartitionAppend {
 
   /** Only the first report counts: the leader's result may follow a timeout. */
   void reportFailure(Failure cause) {
-    if (!reported) {
+    if (reported) {
+      return;
+    }
+    if (cause.hasMinTransactionNumber()) {
+      getTracker()
+          .getRepetitions()
+          .recordRequest(requireNonNull(sequence), cause.getMinTransactionNumber());
+      reportResendRequest(/* hintedRoute= */ null, /* recentlyRecovered= */ false);
+    } else {
       failure = cause;
       completeAppend();
     }

@@ -6,6 +6,7 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.kafka.transaction.ConnectionNumbers;
 import io.seglog.metadata.admin.ShardMonitor;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -80,6 +81,7 @@ final class PendingProduce {
   private long producerId = BatchView.NO_PRODUCER_ID;
   private @Nullable RetriedSend digest;
   private @Nullable TransactionalProducer transactionalProducer;
+  private long addedNumber;
   private boolean ownerChecked;
   private boolean outageProbed;
 
@@ -174,6 +176,11 @@ final class PendingProduce {
     return transactionalProducer;
   }
 
+  /** Returns {@link ConnectionNumbers#getAddedNumber} as of the request's arrival. */
+  long getAddedNumber() {
+    return addedNumber;
+  }
+
   /** From version 12 on, a batch opens its transaction by itself (KIP-890). */
   boolean opensTransaction() {
     return call.getVersion() >= FIRST_TRANSACTION_OPENING_VERSION;
@@ -190,6 +197,8 @@ final class PendingProduce {
     } else if (first == null) {
       transactionalProducer =
           new TransactionalProducer(id, sequence.producerId(), (short) sequence.epoch());
+      addedNumber =
+          opensTransaction() ? 0 : ConnectionNumbers.getAddedNumber(call, transactionalProducer);
     }
   }
 

@@ -52,8 +52,18 @@ final class SequenceTracker {
   private long refusedProducerId;
   private long refusedNewestOffset;
 
+  /** Null until the connection has sent a version 1 batch of a transaction. */
+  private @Nullable BatchRepetitions repetitions;
+
   SequenceTracker(ClientProfile profile) {
     this.profile = profile;
+  }
+
+  BatchRepetitions getRepetitions() {
+    if (repetitions == null) {
+      repetitions = new BatchRepetitions();
+    }
+    return repetitions;
   }
 
   BatchOrder recordSubmission(BatchSequence batch) {

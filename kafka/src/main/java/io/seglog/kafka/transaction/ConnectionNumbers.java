@@ -29,12 +29,26 @@ public final class ConnectionNumbers {
 
   private record ProducerKey(long producerId, short epoch) implements Key {}
 
+  private record AdditionKey(long producerId, short epoch) implements Key {}
+
   private record OffsetKey(long producerId, int groupHash) implements Key {}
 
   private final SequencedMap<Key, Long> numbersByKey = new LinkedHashMap<>(2);
 
   static ConnectionNumbers getNumbers(KafkaCall<?> call) {
     return call.getConnection().getState(ConnectionNumbers.class, _ -> new ConnectionNumbers());
+  }
+
+  /**
+   * Returns the transaction of the last successful AddPartitionsToTxn on the connection of {@code
+   * call}, or {@link NumberCheck#NO_NUMBER}. No request that follows it is of an earlier one.
+   */
+  public static long getAddedNumber(KafkaCall<?> call, TransactionalProducer producer) {
+    return getNumbers(call).getNumber(new AdditionKey(producer.producerId(), producer.epoch()));
+  }
+
+  void setAddedNumber(TransactionalProducer producer, long number) {
+    setNumber(new AdditionKey(producer.producerId(), producer.epoch()), number);
   }
 
   long getNumber(Key key) {

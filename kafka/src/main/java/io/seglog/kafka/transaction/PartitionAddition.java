@@ -8,10 +8,10 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KeyedArrayCost;
+import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -20,6 +20,7 @@ import io.seglog.runtime.loop.FanOut;
 import io.seglog.security.policy.Permission;
 import io.seglog.transactions.NumberCheck;
 import io.seglog.transactions.TransactionalProducer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -121,11 +122,15 @@ public final class PartitionAddition {
   private void beginTransaction(long number, Consumer<Result<NumberCheck>> callback) {
     // Without a number, no register has confirmed that the producer id is the client's.
     List<Partition> addedPartitions = number == NumberCheck.NO_NUMBER ? List.of() : partitions;
-    List<Integer> rangeHashes =
-        partitions.stream()
-            .map(partition ->
-                TransactionNumbers.computeRangeHash(partition.topicName(), partition.index()))
-            .toList();
+    var rangeIndexesByTopic = new LinkedHashMap<String, BitSet>();
+    for (Partition partition : partitions) {
+      // No topic has any other index, and its range refuses the addition.
+      if (partition.index() >= 0 && partition.index() < OperationValidator.MAX_RANGE_COUNT) {
+        rangeIndexesByTopic
+            .computeIfAbsent(partition.topicName(), _ -> new BitSet())
+            .set(partition.index());
+      }
+    }
     List<Consumer<Consumer<Result<NumberCheck>>>> steps =
         List.of(
             done ->
@@ -135,7 +140,11 @@ public final class PartitionAddition {
                             .broker()
                             .transactions()
                             .beginTransaction(
-                                producer, number, rangeHashes, /* group= */ null, controlDone),
+                                producer,
+                                number,
+                                rangeIndexesByTopic,
+                                /* group= */ null,
+                                controlDone),
                     done),
             done ->
                 FanOut.<Partition, Empty>collectResults(
@@ -188,6 +197,9 @@ public final class PartitionAddition {
   }
 
   private void sendResponse(Result<Long> result) {
+    if (result.isSuccess()) {
+      ConnectionNumbers.getNumbers(call).setAddedNumber(producer, result.getValue());
+    }
     Errors commonError;
     if (!finalErrors.isEmpty()) {
       commonError = Errors.OPERATION_NOT_ATTEMPTED;

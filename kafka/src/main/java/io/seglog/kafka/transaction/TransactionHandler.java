@@ -12,7 +12,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.transactions.TransactionCoordinator;
 import io.seglog.transactions.TransactionalProducer;
-import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -101,7 +101,7 @@ public record TransactionHandler(AdapterContext context) {
         (number, done) ->
             getCoordinator()
                 .beginTransaction(
-                    producer, number, /* rangeHashes= */ List.of(), request.groupId(), done),
+                    producer, number, /* rangeIndexesByTopic= */ Map.of(), request.groupId(), done),
         _ -> new AddOffsetsToTxnResponseData());
   }
 

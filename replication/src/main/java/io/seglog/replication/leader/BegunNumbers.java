@@ -1,120 +1,111 @@
 package io.seglog.replication.leader;
 
-import io.seglog.protocol.BatchView;
+import io.seglog.metadata.TransactionResolver.BatchSender;
+import io.seglog.metadata.TransactionResolver.BegunNumber;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TransactionKey;
-import io.seglog.replication.peer.Ticker;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last transaction to which each version 1 producer has added a range, during one segment. An
- * entry starts with a read of the register, and each later AddPartitionsToTxn raises it. That
- * request alone creates none, because it may be a late one. An eviction costs another read.
+ * What the register has said about each producer's transaction in a range, during one segment. An
+ * entry lasts while the batch that has caused its read waits, and in version 1 while the
+ * transaction is open in the range and no later one has added that.
  */
 final class BegunNumbers {
-  private static final int MAX_ENTRY_COUNT = 4096;
-  private static final int UNUSED_NUMBER_TIMEOUT_TICKS = Ticker.TICKS_PER_SECOND;
-
-  /** Reads the transaction that has added the range. {@code callback} never runs inline. */
+  /** Reads the transaction that may write the range. {@code callback} never runs inline. */
   interface RegisterReader {
-    void readNumber(long producerId, short epoch, Consumer<Result<Long>> callback);
+    void readNumber(BatchSender sender, Consumer<Result<BegunNumber>> callback);
   }
 
   private static final class Entry {
     final short epoch;
-    long number;
-    long updateTick;
-    boolean isRead;
-    @Nullable Failure refusal;
+    final boolean isVersion2;
 
-    Entry(short epoch) {
-      this.epoch = epoch;
+    /** The highest number that has added the range since the read started. */
+    long addedNumber;
+
+    @Nullable Result<BegunNumber> result;
+
+    Entry(BatchSender sender) {
+      epoch = sender.epoch();
+      isVersion2 = sender.isVersion2();
+    }
+
+    boolean isOutdated() {
+      return result != null && result.isSuccess() && result.getValue().number() < addedNumber;
     }
   }
 
   private final RegisterReader reader;
-  private final LongSupplier tickSupplier;
-  private final SequencedMap<Long, Entry> entriesByProducer = new LinkedHashMap<>(0);
+  private Map<Long, Entry> entriesByProducer = new HashMap<>(0);
 
-  BegunNumbers(RegisterReader reader, LongSupplier tickSupplier) {
+  BegunNumbers(RegisterReader reader) {
     this.reader = reader;
-    this.tickSupplier = tickSupplier;
   }
 
-  /** Returns the number of {@code batch}, why it has none, or null if that needs a read. */
-  @Nullable Result<Long> findNumber(BatchView batch) {
-    Entry entry = findEntry(batch.getProducerId(), batch.getProducerEpoch());
-    if (entry == null || !entry.isRead) {
-      return null;
-    }
-    return entry.refusal == null ? Result.ofValue(entry.number) : Result.ofFailure(entry.refusal);
+  /** Returns the transaction of {@code sender}, why it has none, or null if that needs a read. */
+  @Nullable Result<BegunNumber> findNumber(BatchSender sender) {
+    Entry entry = findEntry(sender);
+    return entry == null ? null : entry.result;
   }
 
   /** Reads the register unless a read is running. {@code callback} follows only a final answer. */
-  void readNumber(BatchView batch, Runnable callback) {
-    long producerId = batch.getProducerId();
-    if (findEntry(producerId, batch.getProducerEpoch()) != null) {
+  void readNumber(BatchSender sender, Runnable callback) {
+    if (findEntry(sender) != null) {
       return;
     }
-    var entry = new Entry(batch.getProducerEpoch());
-    entriesByProducer.putLast(producerId, entry);
-    if (entriesByProducer.size() > MAX_ENTRY_COUNT) {
-      entriesByProducer.pollFirstEntry();
-    }
+    var entry = new Entry(sender);
+    entriesByProducer.put(sender.producerId(), entry);
     reader.readNumber(
-        producerId,
-        entry.epoch,
+        sender,
         result -> {
-          if (result.isSuccess()) {
-            entry.number = Math.max(entry.number, result.getValue());
-          } else if (Failures.isRetryable(result.getFailure())) {
-            entriesByProducer.remove(producerId, entry);
-            return;
+          if (result.isFailure() && Failures.isRetryable(result.getFailure())) {
+            entriesByProducer.remove(sender.producerId(), entry);
           } else {
-            entry.refusal = result.getFailure();
+            entry.result = result;
+            callback.run();
           }
-          entry.isRead = true;
-          entry.updateTick = tickSupplier.getAsLong();
-          callback.run();
         });
   }
 
+  /** Outdates an entry with a lower number. This sets no number, because it may be a late call. */
   void raiseNumber(TransactionKey transaction, short epoch) {
-    Entry entry = findEntry(transaction.getProducerId(), epoch);
-    if (entry != null) {
-      entry.number = Math.max(entry.number, transaction.getNumber());
-      entry.updateTick = tickSupplier.getAsLong();
+    Entry entry = entriesByProducer.get(transaction.getProducerId());
+    if (entry != null && entry.epoch == epoch) {
+      entry.addedNumber = Math.max(entry.addedNumber, transaction.getNumber());
     }
   }
 
-  /**
-   * Removes the entry of {@code batch} if it is too old to open a transaction, and returns whether
-   * it did. A range gets no notice of the end of a transaction that has not written it.
-   */
-  boolean removeExpiredEntry(BatchView batch) {
-    Entry entry = findEntry(batch.getProducerId(), batch.getProducerEpoch());
-    return entry != null
-        && tickSupplier.getAsLong() - entry.updateTick > UNUSED_NUMBER_TIMEOUT_TICKS
-        && entriesByProducer.remove(batch.getProducerId(), entry);
+  /** Removes the entry of {@code producerId} if it has the transaction with {@code number}. */
+  void removeEndedEntry(long producerId, long number) {
+    Entry entry = entriesByProducer.get(producerId);
+    if (entry != null
+        && entry.result != null
+        && entry.result.isSuccess()
+        && entry.result.getValue().number() == number) {
+      removeEntry(producerId);
+    }
   }
 
-  /** A refusal holds only for the batch that has caused the read, so it must end with that one. */
   void removeEntry(long producerId) {
     entriesByProducer.remove(producerId);
   }
 
   void removeAllEntries() {
-    entriesByProducer.clear();
+    entriesByProducer = new HashMap<>(0);
   }
 
-  private @Nullable Entry findEntry(long producerId, short epoch) {
-    Entry entry = entriesByProducer.get(producerId);
-    return entry != null && entry.epoch == epoch ? entry : null;
+  private @Nullable Entry findEntry(BatchSender sender) {
+    Entry entry = entriesByProducer.get(sender.producerId());
+    return entry != null
+            && entry.epoch == sender.epoch()
+            && entry.isVersion2 == sender.isVersion2()
+            && !entry.isOutdated()
+        ? entry
+        : null;
   }
 }

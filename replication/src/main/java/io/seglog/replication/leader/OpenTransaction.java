@@ -28,6 +28,9 @@ final class OpenTransaction {
   private int runningReadCount;
   private boolean isReadScheduled;
 
+  /** The key of its entry in {@link BegunNumbers}, which may be below the stored producer id. */
+  private long sentProducerId;
+
   /** Asks the coordinator for a notice of the outcome. */
   OpenTransaction(
       LeaderContext context, RangeId rangeId, Transaction transaction, Runnable decisionListener) {
@@ -55,6 +58,14 @@ final class OpenTransaction {
   void setTransaction(Transaction restored) {
     restored.inheritAge(transaction);
     transaction = restored;
+  }
+
+  long getSentProducerId() {
+    return sentProducerId;
+  }
+
+  void setSentProducerId(long sentProducerId) {
+    this.sentProducerId = sentProducerId;
   }
 
   TransactionOutcome getOutcome() {

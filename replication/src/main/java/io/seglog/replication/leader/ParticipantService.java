@@ -3,6 +3,9 @@ package io.seglog.replication.leader;
 import static java.util.Objects.requireNonNull;
 
 import io.seglog.metadata.TransactionResolver;
+import io.seglog.metadata.TransactionResolver.BatchSender;
+import io.seglog.metadata.TransactionResolver.BegunNumber;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
@@ -10,6 +13,7 @@ import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.ParticipantOutcome;
@@ -40,9 +44,13 @@ public final class ParticipantService {
   /** Keeps a listing far below the size limit of a frame. */
   private static final int MAX_LISTED_COUNT = 20_000;
 
+  /** Bounds the heap of the batches that await a register, whose bytes may be few. */
+  private static final int MAX_NUMBER_READ_COUNT = 4096;
+
   private final LeaderContext context;
   private final Set<RangeParticipant> activeParticipants = new LinkedHashSet<>();
   private @Nullable TransactionResolver resolver;
+  private int numberReadCount;
   private volatile long openCount;
   private volatile long oldCount;
   private volatile long unknownCount;
@@ -75,6 +83,26 @@ public final class ParticipantService {
 
   TransactionResolver getResolver() {
     return requireNonNull(resolver);
+  }
+
+  /** Returns why no further pair of range and producer may await a register, or null. */
+  @Nullable Failure checkReadLimit() {
+    return numberReadCount < MAX_NUMBER_READ_COUNT
+        ? null
+        : Failures.createOverloaded(
+            "%d transactional batches await their registers".formatted(numberReadCount),
+            AppendAdmission.OVERLOAD_RETRY_DELAY_MILLIS);
+  }
+
+  void readBegunNumber(BatchSender sender, Consumer<Result<BegunNumber>> callback) {
+    numberReadCount++;
+    getResolver()
+        .readBegunNumber(
+            sender,
+            result -> {
+              numberReadCount--;
+              callback.accept(result);
+            });
   }
 
   void addParticipant(RangeParticipant participant) {

@@ -14,6 +14,8 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.SealAndOpen;
+import io.seglog.protocol.message.TransactionKey;
+import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.replication.AppendListener;
 import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
@@ -174,6 +176,11 @@ final class RangeLeaderStateMachine extends RangeView {
     } else {
       participant.resolveTransactions(callback);
     }
+  }
+
+  @Override
+  public void abortTransaction(TransactionKey key, Consumer<Result<TransactionOutcome>> callback) {
+    getOrCreateParticipant().abortTransaction(key, callback);
   }
 
   @Nullable RangeParticipant getParticipant() {

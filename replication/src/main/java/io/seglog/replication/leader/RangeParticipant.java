@@ -2,6 +2,8 @@ package io.seglog.replication.leader;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seglog.metadata.TransactionResolver.BatchSender;
+import io.seglog.metadata.TransactionResolver.BegunNumber;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
@@ -28,10 +30,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The transactions of one led range. It admits their batches, and ends each with a marker. A batch
- * of a producer's next transaction waits for that marker, and a version 1 batch for its number.
+ * that opens a transaction waits for a read of the register, and for the previous marker.
  */
 final class RangeParticipant {
   private static final int FULL_TABLE_RETRY_DELAY_MILLIS = 1000;
@@ -71,7 +74,7 @@ final class RangeParticipant {
   RangeParticipant(LeaderContext context, RangeLeaderStateMachine range) {
     this.context = context;
     this.range = range;
-    begunNumbers = new BegunNumbers(this::readBegunNumber, context::getTick);
+    begunNumbers = new BegunNumbers(context.table().getParticipants()::readBegunNumber);
   }
 
   RangeLeaderStateMachine getRange() {
@@ -119,14 +122,29 @@ final class RangeParticipant {
       AppendListener listener,
       int tag) {
     long producerId = batch.getProducerId();
-    if (options.transactionMode() == TransactionMode.NONE
-        || !(waitingByProducer.containsKey(producerId) || deferBatch(batch, options))) {
+    if (options.transactionMode() == TransactionMode.NONE || !batch.isTransactional()) {
+      return tryAppendNumbered(segment, batch, batch, options, listener, tag);
+    }
+    WaitQueue queue = waitingByProducer.get(producerId);
+    if (queue == null && isReady(batch, options)) {
       return tryAppendInOrder(segment, batch, options, listener, tag);
     }
-    waitingByProducer
-        .computeIfAbsent(producerId, _ -> new WaitQueue(context))
-        .addAppend(batch, options, listener, tag);
-    context.table().getParticipants().addParticipant(this);
+    if (queue != null) {
+      queue.addAppend(batch, options, listener, tag);
+      return true;
+    }
+    Failure refusal = context.table().getParticipants().checkReadLimit();
+    if (refusal != null) {
+      listener.onAppendFailed(tag, refusal);
+      return true;
+    }
+    queue = new WaitQueue(context);
+    queue.addAppend(batch, options, listener, tag);
+    if (queue.hasAppends()) {
+      waitingByProducer.put(producerId, queue);
+      context.table().getParticipants().addParticipant(this);
+      requestReads(batch, options);
+    }
     return true;
   }
 
@@ -193,67 +211,122 @@ final class RangeParticipant {
                     .reduce(endOffset, Math::min)));
   }
 
-  /** Returns whether {@code batch} must wait for its number or a marker, and then requests that. */
-  private boolean deferBatch(BatchView batch, AppendOptions options) {
-    long producerId = batch.getProducerId();
-    Result<Long> number =
-        options.transactionMode() == TransactionMode.VERSION_1
-            ? begunNumbers.findNumber(batch)
-            : Result.ofValue(
-                TransactionNumbers.computeNumber(producerId, batch.getProducerEpoch()));
-    if (number == null) {
-      begunNumbers.readNumber(batch, () -> continueProducer(producerId));
-      return true;
-    }
-    if (number.isFailure()) {
-      return false;
-    }
-    OpenTransaction open =
-        openByProducer.get(
-            TransactionNumbers.computeProducerId(
-                TransactionNumbers.getHash(producerId), number.getValue()));
-    if ((open == null || open.getTransaction().getNumber() != number.getValue())
-        && options.transactionMode() == TransactionMode.VERSION_1
-        && begunNumbers.removeExpiredEntry(batch)) {
-      return deferBatch(batch, options);
-    }
-    if (open == null || open.getTransaction().getNumber() >= number.getValue()) {
-      return false;
-    }
-    open.scheduleRead();
-    return true;
-  }
-
-  private void readBegunNumber(long producerId, short epoch, Consumer<Result<Long>> callback) {
-    int rangeHash =
-        TransactionNumbers.computeRangeHash(range.getTopicName(), range.getRangeId().index());
+  /** See {@link LeaderRange#abortTransaction}. */
+  void abortTransaction(TransactionKey key, Consumer<Result<TransactionOutcome>> callback) {
     context
         .table()
         .getParticipants()
         .getResolver()
-        .readBegunNumber(producerId, epoch, rangeHash, callback);
+        .resolveOutcome(key, /* ageMillis= */ Long.MAX_VALUE, callback);
   }
 
-  /** Takes a batch that awaits no number, no marker and no other batch. */
+  /** Returns whether {@code batch} awaits neither a read of the register nor a marker. */
+  private boolean isReady(BatchView batch, AppendOptions options) {
+    if (isNumberKnown(batch, options)) {
+      return true;
+    }
+    Result<BegunNumber> begun = begunNumbers.findNumber(describeSender(batch, options));
+    return begun != null && findEarlierTransaction(batch, begun) == null;
+  }
+
+  /** Starts the read that {@code batch} awaits, which must not be ready. */
+  private void requestReads(BatchView batch, AppendOptions options) {
+    BatchSender sender = describeSender(batch, options);
+    Result<BegunNumber> begun = begunNumbers.findNumber(sender);
+    if (begun == null) {
+      begunNumbers.readNumber(sender, () -> continueProducer(sender.producerId()));
+    } else {
+      requireNonNull(findEarlierTransaction(batch, begun)).scheduleRead();
+    }
+  }
+
+  /** Returns whether a version 2 batch names a transaction that the range has opened or passed. */
+  private boolean isNumberKnown(BatchView batch, AppendOptions options) {
+    Transaction latest = table.findTransaction(batch.getProducerId());
+    return options.transactionMode() == TransactionMode.VERSION_2
+        && latest != null
+        && latest.getNumber()
+            >= TransactionNumbers.computeNumber(batch.getProducerId(), batch.getProducerEpoch());
+  }
+
+  /** Returns the open transaction whose marker must precede {@code batch}, or null. */
+  private @Nullable OpenTransaction findEarlierTransaction(
+      BatchView batch, Result<BegunNumber> begun) {
+    if (begun.isFailure()) {
+      return null;
+    }
+    long number = begun.getValue().number();
+    OpenTransaction open = findOpenTransaction(batch, number);
+    return open != null && open.getTransaction().getNumber() < number ? open : null;
+  }
+
+  /** Looks up the producer id under which {@code batch} is stored if it has {@code number}. */
+  private @Nullable OpenTransaction findOpenTransaction(BatchView batch, long number) {
+    return openByProducer.get(
+        TransactionNumbers.computeProducerId(
+            TransactionNumbers.getHash(batch.getProducerId()), number));
+  }
+
+  private BatchSender describeSender(BatchView batch, AppendOptions options) {
+    return new BatchSender(
+        batch.getProducerId(),
+        batch.getProducerEpoch(),
+        options.transactionMode() == TransactionMode.VERSION_2,
+        range.getTopicName(),
+        range.getRangeId().index());
+  }
+
+  /** Takes a transactional batch that is ready, and awaits no other batch. */
   private boolean tryAppendInOrder(
       ActiveSegment segment,
       BatchView batch,
       AppendOptions options,
       AppendListener listener,
       int tag) {
-    if (options.transactionMode() != TransactionMode.VERSION_1) {
+    if (isNumberKnown(batch, options)) {
       return tryAppendNumbered(segment, batch, batch, options, listener, tag);
     }
-    Result<Long> number = requireNonNull(begunNumbers.findNumber(batch));
-    if (number.isFailure()) {
-      begunNumbers.removeEntry(batch.getProducerId());
-      listener.onAppendFailed(tag, number.getFailure());
+    long producerId = batch.getProducerId();
+    Result<BegunNumber> begun =
+        requireNonNull(begunNumbers.findNumber(describeSender(batch, options)));
+    if (begun.isFailure()) {
+      begunNumbers.removeEntry(producerId);
+      listener.onAppendFailed(tag, begun.getFailure());
+      return true;
+    }
+    if (options.transactionMode() == TransactionMode.VERSION_2) {
+      begunNumbers.removeEntry(producerId);
+      return tryAppendNumbered(segment, batch, batch, options, listener, tag);
+    }
+    long number = begun.getValue().number();
+    boolean isTaken = tryAppendVersion1(segment, batch, begun.getValue(), options, listener, tag);
+    OpenTransaction open = findOpenTransaction(batch, number);
+    if (open != null && open.getTransaction().getNumber() == number) {
+      open.setSentProducerId(producerId);
+    } else {
+      // The range gets no notice of the end of a transaction that has not written it.
+      begunNumbers.removeEndedEntry(producerId, number);
+    }
+    return isTaken;
+  }
+
+  private boolean tryAppendVersion1(
+      ActiveSegment segment,
+      BatchView batch,
+      BegunNumber begun,
+      AppendOptions options,
+      AppendListener listener,
+      int tag) {
+    Failure refusal =
+        TransactionValidator.validateOrigin(batch, options.minTransactionNumber(), begun);
+    if (refusal != null) {
+      listener.onAppendFailed(tag, refusal);
       return true;
     }
     try (var numbered =
         NumberedBatch.copyBatch(
             batch,
-            number.getValue(),
+            begun.number(),
             segment.getProducers(),
             context.getLoop().environment().allocator())) {
       return tryAppendNumbered(
@@ -364,6 +437,7 @@ final class RangeParticipant {
         return;
       }
       openByProducer.remove(producerId);
+      begunNumbers.removeEndedEntry(open.getSentProducerId(), open.getTransaction().getNumber());
     }
     if (queue != null) {
       transferAppends(segment, queue);
@@ -376,7 +450,8 @@ final class RangeParticipant {
   private void transferAppends(ActiveSegment segment, WaitQueue queue) {
     WaitQueue.Target target =
         (batch, options, listener, tag) -> {
-          if (deferBatch(batch, options)) {
+          if (!isReady(batch, options)) {
+            requestReads(batch, options);
             return false;
           }
           boolean isTaken = tryAppendInOrder(segment, batch, options, listener, tag);

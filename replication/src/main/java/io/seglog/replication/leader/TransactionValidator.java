@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.metadata.TransactionResolver.BegunNumber;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.TransactionNumbers;
@@ -50,6 +51,27 @@ final class TransactionValidator {
                 : ErrorCode.STALE_EPOCH,
             batch,
             "transaction number=" + number + " has ended");
+  }
+
+  /**
+   * Refuses a version 1 batch that an aborted transaction of its epoch may have sent. A producer
+   * gives up batches only at an abort, so a batch that it repeats after this refusal is a later
+   * one.
+   *
+   * @param minNumber see {@link io.seglog.replication.AppendOptions#minTransactionNumber}
+   */
+  static @Nullable Failure validateOrigin(BatchView batch, long minNumber, BegunNumber begun) {
+    long epochNumber =
+        TransactionNumbers.computeNumber(batch.getProducerId(), batch.getProducerEpoch());
+    return Math.max(epochNumber, minNumber) >= begun.abortEndNumber()
+        ? null
+        : createFailure(
+                ErrorCode.INVALID_TRANSACTION_STATE,
+                batch,
+                "the batch may be of an aborted transaction")
+            .toBuilder()
+            .setMinTransactionNumber(begun.abortEndNumber())
+            .build();
   }
 
   /**

@@ -1,13 +1,12 @@
 package io.seglog.replication.leader;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seglog.protocol.BatchView;
+import io.seglog.metadata.TransactionResolver.BatchSender;
+import io.seglog.metadata.TransactionResolver.BegunNumber;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.TransactionKey;
-import io.seglog.protocol.record.BatchBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,50 +17,41 @@ final class BegunNumbersTest {
   private static final long PRODUCER_ID = 7;
   private static final short EPOCH = 0;
 
-  private final List<Consumer<Result<Long>>> reads = new ArrayList<>();
-  private final BegunNumbers numbers =
-      new BegunNumbers((_, _, callback) -> reads.add(callback), () -> 0);
-  private final BatchView batch = createBatch();
+  private final List<Consumer<Result<BegunNumber>>> reads = new ArrayList<>();
+  private final BegunNumbers numbers = new BegunNumbers((_, callback) -> reads.add(callback));
+  private final BatchSender sender = new BatchSender(PRODUCER_ID, EPOCH, false, "topic", 0);
 
   @Test
-  void keepsAdditionThatArrivesDuringRead() {
-    numbers.readNumber(batch, () -> {});
+  void discardsReadThatLaterAdditionOvertakes() {
+    numbers.readNumber(sender, () -> {});
     numbers.raiseNumber(
         TransactionKey.newBuilder().setProducerId(PRODUCER_ID).setNumber(2).build(), EPOCH);
 
-    reads.getFirst().accept(Result.ofValue(1L));
+    reads.getFirst().accept(Result.ofValue(new BegunNumber(1, 0)));
 
-    assertThat(requireNonNull(numbers.findNumber(batch)).getValue()).isEqualTo(2);
+    assertThat(numbers.findNumber(sender)).isNull();
   }
 
   @Test
   void ignoresReadOfEarlierSegment() {
-    numbers.readNumber(batch, () -> {});
+    numbers.readNumber(sender, () -> {});
     numbers.removeAllEntries();
-    numbers.readNumber(batch, () -> {});
+    numbers.readNumber(sender, () -> {});
 
-    reads.getFirst().accept(Result.ofValue(1L));
+    reads.getFirst().accept(Result.ofValue(new BegunNumber(1, 0)));
 
-    assertThat(numbers.findNumber(batch)).isNull();
+    assertThat(numbers.findNumber(sender)).isNull();
   }
 
   @Test
   void readsAgainOnlyAfterTemporaryFailure() {
-    numbers.readNumber(batch, () -> {});
-    numbers.readNumber(batch, () -> {});
+    numbers.readNumber(sender, () -> {});
+    numbers.readNumber(sender, () -> {});
     assertThat(reads).hasSize(1);
 
     reads.getFirst().accept(Result.ofFailure(ErrorCode.TIMEOUT, "no quorum"));
-    numbers.readNumber(batch, () -> {});
+    numbers.readNumber(sender, () -> {});
 
     assertThat(reads).hasSize(2);
-  }
-
-  private static BatchView createBatch() {
-    var builder = new BatchBuilder(0);
-    builder.appendRecord(0, null, null, List.of());
-    var view = new BatchView();
-    view.wrapBuffer(builder.buildBatch(PRODUCER_ID, EPOCH, 0), 0);
-    return view;
   }
 }

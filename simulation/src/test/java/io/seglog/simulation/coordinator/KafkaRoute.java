@@ -70,11 +70,7 @@ final class KafkaRoute {
     if (connection == null) {
       openConnection(() -> callApi(request, version, errorReader, callback), retry);
     } else if (sampler.drawBoolean(disturbanceProbability)) {
-      SimulatedKafkaClient abandoned = connection;
-      connection = null;
-      abandoned.setDecodingListener(abandoned::close);
-      cluster.scheduleTask(
-          sampler.drawDuration(0.1, 5000), () -> abandoned.sendRequest(request, version));
+      abandonRequest(request, version);
       retry.run();
     } else {
       sendRequest(
@@ -90,12 +86,27 @@ final class KafkaRoute {
             // As real clients do, it keeps the connection to a broker that asks for a repetition.
             int leaderId = findLeaderHint(response);
             boolean keepsConnection =
-                error == Errors.COORDINATOR_LOAD_IN_PROGRESS || leaderId == connectedBrokerId;
+                error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                    || error == Errors.NOT_ENOUGH_REPLICAS
+                    || leaderId == connectedBrokerId;
             if (!keepsConnection || sampler.drawBoolean(0.1)) {
               switchBroker(leaderId);
             }
             retry.run();
           });
+    }
+  }
+
+  /**
+   * Lets {@code request} arrive late on the current connection, if there is one, and drops that.
+   */
+  void abandonRequest(ApiMessage request, int version) {
+    SimulatedKafkaClient abandoned = connection;
+    if (abandoned != null) {
+      connection = null;
+      abandoned.setDecodingListener(abandoned::close);
+      cluster.scheduleTask(
+          sampler.drawDuration(0.1, 5000), () -> abandoned.sendRequest(request, version));
     }
   }
 

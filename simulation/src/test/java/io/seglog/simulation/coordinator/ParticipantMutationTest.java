@@ -23,6 +23,7 @@ final class ParticipantMutationTest {
   private static final String RULES = RangeTransactionTest.class.getName() + "#";
   private static final String VERSION_1 = LateVersion1RequestTest.class.getName() + "#";
   private static final String NUMBERS = Version1NumberTest.class.getName() + "#";
+  private static final String BATCHES = LateBatchTest.class.getName() + "#";
   private static final String HISTORY =
       RandomTransactionTest.class.getName() + "#findsNoWrongAnswer";
 
@@ -31,13 +32,13 @@ final class ParticipantMutationTest {
         createMutation(
             RULES + "nextTransactionWaitsForMarkerWhoseNoticeIsLost",
             "leader/RangeParticipant",
-            "open == null || open.getTransaction().getNumber() >= number.getValue()",
-            "open == null || open.getTransaction().getNumber() >= 0"),
+            "open.getTransaction().getNumber() < number ?",
+            "open.getTransaction().getNumber() < 0 ?"),
         createMutation(
-            RULES + "nextTransactionWaitsForMarkerWhoseNoticeIsLost",
+            NUMBERS + "batchWaitsForMarkerWhoseNoticeIsLost",
             "leader/RangeParticipant",
-            "open.scheduleRead();",
-            "open.applyOutcome(TransactionOutcome.TRANSACTION_COMMITTED);"),
+            "begun)).scheduleRead();",
+            "begun)).applyOutcome(TransactionOutcome.TRANSACTION_COMMITTED);"),
         createMutation(
             RULES + "refusesLateBatchOfCommittedTransaction",
             "leader/TransactionValidator",
@@ -79,26 +80,26 @@ final class ParticipantMutationTest {
             "continueProducer(sentId);",
             ""),
         createMutation(
-            NUMBERS + "lateAdditionLowersNoNumber",
+            "io.seglog.replication.leader.BegunNumbersTest#discardsReadThatLaterAdditionOvertakes",
             "leader/BegunNumbers",
-            "Math.max(entry.number, transaction.getNumber())",
-            "transaction.getNumber()"),
+            "&& !entry.isOutdated()",
+            ""),
         createMutation(
-            NUMBERS + "newLeaderIgnoresLateAdditionOfEarlierTransaction",
-            "leader/BegunNumbers",
-            "findEntry(transaction.getProducerId(), epoch);",
-            "entriesByProducer.computeIfAbsent(transaction.getProducerId(), _ -> new Entry(epoch));"
-                + " entry.isRead = true;"),
-        createMutation(
-            NUMBERS + "refusesBatchAfterTransactionThatAddedRangeWithoutWritingIt",
+            BATCHES + "refusesBatchRightAfterRefusedBatchOfCommittedTransaction",
             "leader/RangeParticipant",
-            "begunNumbers.removeExpiredEntry(batch)",
-            "false"),
+            "begunNumbers.removeEndedEntry(producerId, number);",
+            ""),
         createMutation(
-            "io.seglog.replication.leader.BegunNumbersTest#keepsAdditionThatArrivesDuringRead",
-            "leader/BegunNumbers",
-            "Math.max(entry.number, result.getValue())",
-            "result.getValue()"),
+            BATCHES + "abortedBatchesDoNotFollowEqualBatchOfNextTransaction",
+            "leader/TransactionValidator",
+            ">= begun.abortEndNumber()",
+            ">= 0"),
+        createMutation(
+            BATCHES + "refusesVersion2BatchOfCommittedTransactionInRangeThatItHasNotWritten",
+            "leader/RangeParticipant",
+            "if (isNumberKnown(batch, options)) {\n      return tryAppendNumbered",
+            "if (options.transactionMode() == TransactionMode.VERSION_2) {\n"
+                + "      return tryAppendNumbered"),
         createMutation(
             NUMBERS + "isolatedLeaderAnswersNoAddition",
             "leader/ParticipantService",
@@ -111,18 +112,8 @@ final class ParticipantMutationTest {
             "&& false"),
         createCoordinatorMutation(
             NUMBERS + "refusesBatchOfRangeThatOnlyAnEarlierTransactionAdded",
-            "record.getRangeHashesList().contains(rangeHash)",
+            "AddedRanges.containsRange(record, sender.topicName(), sender.rangeIndex())",
             "true"),
-        createMutation(
-            RULES + "refusesLateBatchOfEndedTransactionAfterSeal",
-            "producer/TransactionTable",
-            "else if (!isExpired(transaction, nowSeconds))",
-            "else if (false)"),
-        createMutation(
-            RULES + "refusesSequenceOfEarlierTransaction",
-            "leader/TransactionValidator",
-            "status == SequenceStatus.RETRY",
-            "false"),
         createMutation(
             RULES + "findsUnlistedAbortsForReadersAndCompaction",
             "compaction/SegmentScan",

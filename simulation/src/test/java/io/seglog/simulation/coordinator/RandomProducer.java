@@ -115,6 +115,13 @@ final class RandomProducer extends ProducerRequests {
     Runnable produce =
         () -> {
           TransactionWorkload.Value value = workload.addRecord(transaction, topic);
+          if (sampler.drawBoolean(disturbanceProbability)) {
+            // As librdkafka does, it gives the sequence to its next batch, in the same epoch.
+            getRoute(topic)
+                .abandonRequest(createProduceRequest(topic, value.toString()), getProduceVersion());
+            requestOutcome(transaction, /* commits= */ false);
+            return;
+          }
           callApi(
               topic,
               createProduceRequest(topic, value.toString()),
@@ -157,7 +164,10 @@ final class RandomProducer extends ProducerRequests {
       initializeProducer();
       return;
     }
-    boolean commits = !sampler.drawBoolean(abortProbability);
+    requestOutcome(transaction, /* commits= */ !sampler.drawBoolean(abortProbability));
+  }
+
+  private void requestOutcome(Transaction transaction, boolean commits) {
     if (commits) {
       transaction.beginCommit();
     }

@@ -14,12 +14,15 @@ import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TransactionParticipant;
 import io.seglog.runtime.config.Settings;
+import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** How a range's leader finds the transaction of a version 1 batch, which names none. */
@@ -136,13 +139,14 @@ final class Version1NumberTest {
   }
 
   @Test
-  void admitsRangeBeyondThoseThatTheRegisterLists() {
+  void admitsRangeBeyondThoseThatRegisterOfEarlierReleaseLists() {
     assertThat(producer.addGroup()).isEqualTo(NONE);
     cluster.changeRecord(
         producer.id, record -> record.addAllRangeHashes(IntStream.range(0, 1024).boxed().toList()));
 
-    commitValue("committed");
+    assertThat(producer.produceValue(TOPIC, "committed")).isEqualTo(NONE);
 
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
     probe.verifyCommittedValues(List.of("committed"));
   }
 
@@ -186,10 +190,18 @@ final class Version1NumberTest {
                 .setBegunNumber(number + 1));
     assertThat(beginTransaction(probe.getLeader(), number + 1).isSuccess()).isTrue();
 
+    // The leader asks for the repetition that an abort needs only after it has written the marker.
+    SimulatedKafkaClient connection = cluster.connect(probe.getLeader(), SimulatedKafkaClient.JAVA);
+    ApiMessage request = producer.createProduceRequest(TOPIC, "committed");
     long startNanos = cluster.simulator.getNanoTime();
-    assertThat(producer.produceValue(TOPIC, "committed")).isEqualTo(NONE);
+    for (Errors expected : List.of(Errors.NOT_ENOUGH_REPLICAS, NONE)) {
+      assertThat(
+              ProducerRequests.readError(connection.callApi(request, producer.getProduceVersion())))
+          .isEqualTo(expected);
+    }
     assertThat(Duration.ofNanos(cluster.simulator.getNanoTime() - startNanos))
         .isLessThan(Duration.ofMillis(50));
+    producer.advanceSequence(TOPIC);
     assertThat(producer.endTransaction(true)).isEqualTo(NONE);
   }
 

@@ -17,6 +17,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
@@ -170,12 +171,15 @@ final class WireProducer extends ProducerRequests {
       Optional<ApiMessage> response = connection.awaitResponse();
       Errors error = response.map(ProducerRequests::readError).orElse(Errors.NETWORK_EXCEPTION);
       if (!(error.exception() instanceof RetriableException)
-          || (protocol == Protocol.KAFKAJS && response.isPresent())) {
+          || (protocol == Protocol.KAFKAJS
+              && response.isPresent()
+              && !(request instanceof ProduceRequestData))) {
         return response;
       }
       // A client keeps its connection to a broker that is still the target.
       if (response.isEmpty()
           || (error != Errors.COORDINATOR_LOAD_IN_PROGRESS
+              && error != Errors.NOT_ENOUGH_REPLICAS
               && !selector.get().equals(brokersByTarget.get(target)))) {
         requireNonNull(connectionsByTarget.remove(target)).close();
       }
