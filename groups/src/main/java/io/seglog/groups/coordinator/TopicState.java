@@ -17,7 +17,7 @@ sealed interface TopicState {
   record Open(OpenTopic topic) implements TopicState {}
 
   /**
-   * The shard does not answer, or the group has no memory for the topic.
+   * The shard does not answer, or it or the group has no memory for the topic.
    *
    * @param lastOpen the topic before these failures, whose session may still be valid
    */
@@ -67,6 +67,7 @@ sealed interface TopicState {
   default boolean isShardUnavailable() {
     return this instanceof Unavailable unavailable
         && Failures.isRetryable(unavailable.cause())
+        && unavailable.cause().getCode() != ErrorCode.RANGE_UNAVAILABLE
         && !unavailable.cause().equals(CoordinatorContext.MEMORY_EXHAUSTED);
   }
 }

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.state.ShardState;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.EndPendingOffsets;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -20,14 +24,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Learns the outcomes of a shard's pending offsets, as a range's leader does for its batches. */
 final class PendingOffsetResolver {
   private static final int MAX_INTERVAL_TICK_COUNT = 10;
   private static final int MAX_RUNNING_COUNT = 1024;
 
-  /** A fetch then answers with the offsets still pending, so that it needs no other shard. */
+  /** A fetch then fails, so that it does not hold the other operations of its request. */
   private static final long FETCH_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final Failure UNRESOLVED =
+      Failures.create(
+          ErrorCode.SHARD_UNAVAILABLE,
+          "the outcome of a transaction with pending offsets could not be read or stored");
 
   private record Participant(GroupTopic key, TransactionKey transaction) {}
 
@@ -78,25 +88,29 @@ final class PendingOffsetResolver {
   }
 
   /**
-   * Runs {@code onDone} once the entry reflects every outcome that was decided before this call.
+   * Succeeds once the entry reflects every outcome that was decided before this call. Otherwise it
+   * fails retryably, because a pending offset may have committed.
    */
-  void resolveEntry(GroupTopic key, Runnable onDone) {
+  void resolveEntry(GroupTopic key, Consumer<Result<Empty>> callback) {
     List<TransactionKey> transactions = state.listPendingTransactions(key);
     if (transactions.isEmpty()) {
-      onDone.run();
+      callback.accept(Result.DONE);
       return;
     }
-    var pendingAnswer = new ArrayDeque<>(List.of(onDone));
-    Runnable answer = () -> Optional.ofNullable(pendingAnswer.poll()).ifPresent(Runnable::run);
-    Cancellable timer = context.getEventLoop().schedule(FETCH_DELAY_NANOS, answer);
+    var pendingCallback = new ArrayDeque<>(List.of(callback));
+    Consumer<Result<Empty>> answer =
+        result -> Optional.ofNullable(pendingCallback.poll()).ifPresent(it -> it.accept(result));
+    Cancellable timer =
+        context
+            .getEventLoop()
+            .schedule(FETCH_DELAY_NANOS, () -> answer.accept(Result.ofFailure(UNRESOLVED)));
     FanOut.<TransactionKey, Boolean>collectValues(
         transactions,
         (transaction, done) ->
-            resolveParticipant(
-                new Participant(key, transaction), /* ageMillis= */ 0, () -> done.accept(true)),
-        _ -> {
+            resolveParticipant(new Participant(key, transaction), /* ageMillis= */ 0, done),
+        results -> {
           timer.cancel();
-          answer.run();
+          answer.accept(results.contains(false) ? Result.ofFailure(UNRESOLVED) : Result.DONE);
         });
   }
 
@@ -110,27 +124,31 @@ final class PendingOffsetResolver {
     schedule.intervalTickCount = Math.min(2 * schedule.intervalTickCount, MAX_INTERVAL_TICK_COUNT);
     long ageMillis = TimeUnit.NANOSECONDS.toMillis(clock.getNanoTime() - schedule.firstSeenNanos);
     checks.<Boolean>submitTask(
-        done -> resolveParticipant(participant, ageMillis, () -> done.accept(true)),
-        _ -> schedule.isRunning = false);
+        done -> resolveParticipant(participant, ageMillis, done), _ -> schedule.isRunning = false);
   }
 
-  private void resolveParticipant(Participant participant, long ageMillis, Runnable onDone) {
+  /** Reports whether the entry agrees with the transaction's register. */
+  private void resolveParticipant(
+      Participant participant, long ageMillis, Consumer<Boolean> callback) {
     context
         .transactions()
         .get()
         .resolveOutcome(
             participant.transaction(),
             ageMillis,
-            result -> context.guard().execute(() -> applyOutcome(participant, result, onDone)));
+            result -> context.guard().execute(() -> applyOutcome(participant, result, callback)));
   }
 
   private void applyOutcome(
-      Participant participant, Result<TransactionOutcome> result, Runnable onDone) {
-    TransactionOutcome outcome =
-        result.isSuccess() ? result.getValue() : TransactionOutcome.TRANSACTION_OPEN;
+      Participant participant, Result<TransactionOutcome> result, Consumer<Boolean> callback) {
+    if (isClosed || result.isFailure()) {
+      callback.accept(false);
+      return;
+    }
+    TransactionOutcome outcome = result.getValue();
     boolean commits = outcome == TransactionOutcome.TRANSACTION_COMMITTED;
-    if (isClosed || (!commits && outcome != TransactionOutcome.TRANSACTION_ABORTED)) {
-      onDone.run();
+    if (!commits && outcome != TransactionOutcome.TRANSACTION_ABORTED) {
+      callback.accept(true);
       return;
     }
     proposer.proposeCommand(
@@ -142,6 +160,6 @@ final class PendingOffsetResolver {
                     .setTransaction(participant.transaction())
                     .setCommits(commits))
             .build(),
-        _ -> onDone.run());
+        ended -> callback.accept(ended.isSuccess()));
   }
 }

@@ -116,11 +116,13 @@ final class ReadExecutor {
       case FETCH_OFFSETS ->
           pendingOffsets.resolveEntry(
               operation.getFetchOffsets(),
-              () -> {
+              resolution -> {
                 if (closed) {
                   rejectRead(read);
-                } else {
+                } else if (resolution.isSuccess()) {
                   answer.run();
+                } else if (!refuseIfMoved(read)) {
+                  read.complete(Result.ofFailure(resolution.getFailure()));
                 }
               });
       default -> answer.run();

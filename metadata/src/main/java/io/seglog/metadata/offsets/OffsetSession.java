@@ -90,7 +90,7 @@ public final class OffsetSession {
   /** The value of {@code hasMembers} that the shard is known to hold, or null. */
   private @Nullable Boolean confirmedHasMembers;
 
-  /** How many commits at the head of the queue are sent alone, to find the one that is invalid. */
+  /** How many commits at the head of the queue are sent alone, to find the one that is refused. */
   private int isolatedCommitCount;
 
   private OffsetSession(
@@ -421,6 +421,7 @@ public final class OffsetSession {
   private void completeCommits(List<Commit> commits, Result<Empty> result) {
     if (commits.size() > 1
         && (result.hasErrorCode(ErrorCode.UNKNOWN_RANGE)
+            || result.hasErrorCode(ErrorCode.RANGE_UNAVAILABLE)
             || result.hasErrorCode(ErrorCode.INVALID_REQUEST))) {
       commits.reversed().forEach(queue::addFirst);
       isolatedCommitCount = commits.size();

@@ -166,6 +166,22 @@ final class EntryStarts {
     }
   }
 
+  /**
+   * Moves each of {@code initialOffsets} to its range's first record if it is below that, or if the
+   * group has an offset reset marker.
+   */
+  static List<CommittedOffset> limitInitialOffsets(
+      List<CommittedOffset> initialOffsets, Topic topic, boolean hasResetMarker) {
+    return initialOffsets.stream()
+        .map(offset -> {
+          long startOffset = topic.getRange(offset.getRangeIndex()).getStartOffset();
+          return hasResetMarker || offset.getOffset() < startOffset
+              ? offset.toBuilder().setOffset(startOffset).build()
+              : offset;
+        })
+        .toList();
+  }
+
   private long findLowestOffset(RangeStart start) {
     return STORED_SOURCES.stream()
         .map(source -> new Key(start.getRangeIndex(), source))

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The epoch, the committed offsets and the start positions of one group in one topic. */
@@ -109,6 +110,33 @@ final class GroupEntry {
     return offsetsByRange.size();
   }
 
+  /** Returns the number of ranges with a committed or a pending offset. */
+  int countUsedRanges() {
+    return offsetsByRange.size()
+        + (int)
+            pending.listRangeIndexes().stream()
+                .filter(index -> !offsetsByRange.containsKey(index))
+                .count();
+  }
+
+  /** Returns the size of pending writes that needs no capacity: one transaction per offset. */
+  long getPendingAllowanceBytes() {
+    return sizeBytes
+        + encodingBytes
+        + (long) PendingOffsetList.TRANSACTION_SIZE_BYTES * offsetsByRange.size();
+  }
+
+  /** Returns the largest committed size to which the pending offsets and {@code offsets} lead. */
+  long computeMaxCommittedBytes(List<CommittedOffset> offsets) {
+    var growthBytesByRange = new TreeMap<Integer, Long>();
+    Stream.concat(pending.streamOffsets(), offsets.stream())
+        .forEach(offset ->
+            growthBytesByRange.merge(
+                offset.getRangeIndex(), computeGrowthBytes(offset), Math::max));
+    return sizeBytes
+        + growthBytesByRange.values().stream().mapToLong(bytes -> Math.max(0, bytes)).sum();
+  }
+
   /** Returns the request that set the current epoch. */
   AdvanceGroupEpoch getAdvance() {
     return advance;
@@ -118,7 +146,7 @@ final class GroupEntry {
     coordinatorChanged = advance.getCoordinatorId() != newAdvance.getCoordinatorId();
     advance = newAdvance;
     epoch = newEpoch;
-    applyCommit(CommitOffsets.getDefaultInstance(), timeMillis);
+    applyCommit(CommitOffsets.getDefaultInstance(), List.of(), timeMillis);
   }
 
   /** Returns by how much {@link #getSizeBytes} changes when {@code offset} is committed. */
@@ -133,9 +161,11 @@ final class GroupEntry {
         - estimateEncodingBytes(offsetsByRange.get(offset.getRangeIndex()));
   }
 
-  void applyCommit(CommitOffsets commit, long timeMillis) {
+  /** Only {@code supersedingOffsets} drop the pending offsets of their ranges. */
+  void applyCommit(
+      CommitOffsets commit, List<CommittedOffset> supersedingOffsets, long timeMillis) {
     applyOffsets(commit.getOffsetsList());
-    pending.removeRanges(commit.getOffsetsList());
+    pending.removeRanges(supersedingOffsets);
     for (PendingOffsets write : commit.getPendingOffsetsList()) {
       for (TransactionKey predecessor : pending.listCommittedPredecessors(write)) {
         applyOffsets(pending.endTransaction(predecessor, /* commits= */ true));

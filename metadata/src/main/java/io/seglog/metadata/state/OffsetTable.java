@@ -18,7 +18,6 @@ import io.seglog.protocol.message.GroupTopicPage;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.ListGroupTopics;
 import io.seglog.protocol.message.OperationResult;
-import io.seglog.protocol.message.PendingOffsets;
 import io.seglog.protocol.message.StartChange;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.shard.GroupRecord;
@@ -29,29 +28,34 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed offsets and start positions of all groups in a shard's topics. */
 final class OffsetTable {
-  /** Keeps the reply to a fetch well below the frame limit. */
-  private static final int MAX_ENTRY_BYTES = 2 << 20;
+  /**
+   * The first version in which initial offsets keep pending ones and follow markers and trims,
+   * pending offsets have an allowance, and ended transactions have a share of the limit.
+   */
+  static final int PENDING_RULES_COMMAND_VERSION = 6;
 
   private static final int TOMBSTONE_EVICTION_COMMAND_VERSION = 4;
 
   private static final int START_COMMAND_VERSION = 5;
 
-  /** The first version whose limit counts metadata by its size in UTF-8. */
-  private static final int ENCODING_COMMAND_VERSION = 5;
-
   /** Start positions take at most this fraction of the limit, so that commits keep the rest. */
   private static final int START_SHARE_DIVISOR = 4;
 
   private static final int MARKER_SHARE_DIVISOR = 8;
+
+  private static final int ENDED_SHARE_DIVISOR = 8;
 
   private static final TopicId MIN_TOPIC_ID = new TopicId(Long.MIN_VALUE, Long.MIN_VALUE);
 
@@ -71,11 +75,19 @@ final class OffsetTable {
   private final NavigableMap<Long, GroupEntry> tombstonesByEpoch = new TreeMap<>();
 
   private final Set<Key> pendingKeys = new TreeSet<>(KEY_ORDER);
+
+  /** The entries with the ended transactions of several producers, by their number. */
+  private final NavigableSet<GroupEntry> entriesByEndedCount =
+      new TreeSet<>(
+          Comparator.<GroupEntry>comparingInt(entry -> entry.getPending().getEndedCount())
+              .thenComparing(entry -> new Key(entry.getAdvance().getKey()), KEY_ORDER));
+
   private final ResetMarkers markers;
   private long lastEpoch;
   private long entryBytes;
   private long startBytes;
   private long encodingBytes;
+  private long endedCount;
   private boolean hasStartPositions;
 
   OffsetTable(ShardRecord record) {
@@ -207,6 +219,7 @@ final class OffsetTable {
       entry.endTransaction(end, context.timeMillis());
       countEntry(entry, 1);
       indexTombstone(entry);
+      trimEndedTransactions(context);
       context
           .listener()
           .onExpirySet(TopicId.fromKey(end.getKey().getTopicId()), entry.getExpiryMillis());
@@ -282,7 +295,7 @@ final class OffsetTable {
               .setKey(key)
               .setTopicName(topicName)
               .setHasMembers(entry.hasMembers())
-              .setOffsetCount(entry.getOffsetCount()));
+              .setOffsetCount(entry.countUsedRanges()));
     }
     markers.findSummary(request.getGroup()).ifPresent(page::addEntries);
     return page.build();
@@ -329,34 +342,31 @@ final class OffsetTable {
               .formatted(commit.getSequence(), entry.getLastSequence()));
     }
     if (commit.getSequence() > entry.getLastSequence()) {
-      CommitOffsets expanded = addInitialOffsets(topic, entry, commit);
-      long growthBytes = 0;
-      long encodingGrowthBytes = 0;
-      for (CommittedOffset offset : expanded.getOffsetsList()) {
-        Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
-        if (failure != null) {
-          return Result.ofFailure(failure);
-        }
-        growthBytes += Math.max(0, entry.computeGrowthBytes(offset));
-        if (context.version() >= ENCODING_COMMAND_VERSION) {
-          encodingGrowthBytes += Math.max(0, entry.computeEncodingGrowthBytes(offset));
-        }
+      CommitOffsets expanded = addInitialOffsets(topic, entry, commit, context);
+      Failure failure = validateRanges(topic, expanded);
+      if (failure != null) {
+        return Result.ofFailure(failure);
       }
-      for (PendingOffsets write : commit.getPendingOffsetsList()) {
-        for (CommittedOffset offset : write.getOffsetsList()) {
-          Failure failure = topic.validateRangeIndex(offset.getRangeIndex());
-          if (failure != null) {
-            return Result.ofFailure(failure);
-          }
-        }
-        growthBytes += PendingOffsetList.estimateSizeBytes(write);
+      CommitGrowth growth = CommitGrowth.computeGrowth(entry, expanded, context.version());
+      if (growth.exceedsEntryLimit()) {
+        return Result.ofFailure(
+            ErrorCode.INVALID_REQUEST,
+            "committed offsets would exceed %d bytes for the group and topic"
+                .formatted(CommitGrowth.MAX_ENTRY_BYTES));
       }
-      if (growthBytes + encodingGrowthBytes > 0
-          && (entry.getSizeBytes() + growthBytes > MAX_ENTRY_BYTES
-              || !reserveCapacity(growthBytes + encodingGrowthBytes, entry, context))) {
+      if (growth.exceedsPendingLimit()) {
+        return Result.ofFailure(
+            ErrorCode.RANGE_UNAVAILABLE,
+            "the group and topic have pendingBytes=%d, and take more once a transaction has ended"
+                .formatted(entry.getPending().getWriteBytes()));
+      }
+      if (growth.requiredBytes() > 0 && !reserveCapacity(growth.requiredBytes(), entry, context)) {
         return createCapacityFailure(context);
       }
-      changeEntry(topic, entry, expanded, growthBytes, context);
+      // An initial offset precedes every pending one, which replaces it when it commits.
+      List<CommittedOffset> supersedingOffsets =
+          (context.version() >= PENDING_RULES_COMMAND_VERSION ? commit : expanded).getOffsetsList();
+      changeEntry(topic, entry, expanded, supersedingOffsets, growth.sizeBytes(), context);
     }
     if (commit.getStartChangesCount() == 0) {
       return Reply.EMPTY;
@@ -374,24 +384,41 @@ final class OffsetTable {
     });
   }
 
+  private static @Nullable Failure validateRanges(Topic topic, CommitOffsets commit) {
+    return Stream.concat(
+            commit.getOffsetsList().stream(),
+            commit.getPendingOffsetsList().stream()
+                .flatMap(write -> write.getOffsetsList().stream()))
+        .map(offset -> topic.validateRangeIndex(offset.getRangeIndex()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
   /** Puts the ranges of each change with {@code commits_ranges} before the commit's own offsets. */
-  private static CommitOffsets addInitialOffsets(
-      Topic topic, GroupEntry entry, CommitOffsets commit) {
+  private CommitOffsets addInitialOffsets(
+      Topic topic, GroupEntry entry, CommitOffsets commit, CommandContext context) {
     List<CommittedOffset> initialOffsets =
         entry.getStarts().selectInitialOffsets(topic, entry, commit.getStartChangesList());
-    return initialOffsets.isEmpty()
-        ? commit
-        : commit.toBuilder()
-            .clearOffsets()
-            .addAllOffsets(initialOffsets)
-            .addAllOffsets(commit.getOffsetsList())
-            .build();
+    if (initialOffsets.isEmpty()) {
+      return commit;
+    }
+    if (context.version() >= PENDING_RULES_COMMAND_VERSION) {
+      initialOffsets =
+          EntryStarts.limitInitialOffsets(initialOffsets, topic, hasResetMarker(topic, entry));
+    }
+    return commit.toBuilder()
+        .clearOffsets()
+        .addAllOffsets(initialOffsets)
+        .addAllOffsets(commit.getOffsetsList())
+        .build();
   }
 
   private void changeEntry(
       Topic topic,
       GroupEntry entry,
       CommitOffsets commit,
+      List<CommittedOffset> supersedingOffsets,
       long growthBytes,
       CommandContext context) {
     long maxStartBytes = computeMaxStartBytes(entry, growthBytes, context);
@@ -410,7 +437,7 @@ final class OffsetTable {
       entry.getStarts().applyChange(topic, entry, change, maxStartBytes);
     }
     boolean hadPendingOffsets = !entry.getPending().isEmpty();
-    entry.applyCommit(commit, context.timeMillis());
+    entry.applyCommit(commit, supersedingOffsets, context.timeMillis());
     if (hadPendingOffsets) {
       context.listener().onExpirySet(topic.getId(), entry.getExpiryMillis());
     }
@@ -419,6 +446,24 @@ final class OffsetTable {
     }
     countEntry(entry, 1);
     indexTombstone(entry);
+    trimEndedTransactions(context);
+  }
+
+  /**
+   * Keeps the ended transactions within their share of the limit, at the cost of the entries with
+   * the most producers. Each entry keeps its last one.
+   */
+  private void trimEndedTransactions(CommandContext context) {
+    long maxCount =
+        context.maxOffsetBytes() / ENDED_SHARE_DIVISOR / PendingOffsetList.TRANSACTION_SIZE_BYTES;
+    while (context.version() >= PENDING_RULES_COMMAND_VERSION
+        && endedCount > maxCount
+        && !entriesByEndedCount.isEmpty()) {
+      GroupEntry entry = entriesByEndedCount.last();
+      countEntry(entry, -1);
+      entry.getPending().removeOldestEnded();
+      countEntry(entry, 1);
+    }
   }
 
   /** Returns the limit for the starts of {@code entry}, whose offsets need {@code growthBytes}. */
@@ -430,10 +475,11 @@ final class OffsetTable {
   }
 
   private GroupStarts describeStarts(Topic topic, GroupEntry entry) {
-    String group = entry.getAdvance().getKey().getGroup();
-    return entry
-        .getStarts()
-        .describeStarts(topic, entry, markers.hasMarker(group, topic.getName()));
+    return entry.getStarts().describeStarts(topic, entry, hasResetMarker(topic, entry));
+  }
+
+  private boolean hasResetMarker(Topic topic, GroupEntry entry) {
+    return markers.hasMarker(entry.getAdvance().getKey().getGroup(), topic.getName());
   }
 
   private void indexTombstone(GroupEntry entry) {
@@ -450,9 +496,10 @@ final class OffsetTable {
    */
   private boolean reserveCapacity(
       long growthBytes, @Nullable GroupEntry growingEntry, CommandContext context) {
+    trimEndedTransactions(context);
     long maxBytes =
         context.maxOffsetBytes()
-            - (context.version() >= ENCODING_COMMAND_VERSION ? encodingBytes : 0);
+            - (context.version() >= CommitGrowth.ENCODING_COMMAND_VERSION ? encodingBytes : 0);
     while (getSizeBytes() + growthBytes > maxBytes) {
       Optional<GroupEntry> tombstone =
           tombstonesByEpoch.values().stream()
@@ -494,6 +541,14 @@ final class OffsetTable {
     entryBytes += sign * entry.getSizeBytes();
     encodingBytes += sign * entry.getEncodingBytes();
     startBytes += sign * entry.getStarts().getSizeBytes();
+    endedCount += (long) sign * entry.getPending().getEndedCount();
+    if (entry.getPending().getEndedCount() > 1) {
+      if (sign > 0) {
+        entriesByEndedCount.add(entry);
+      } else {
+        entriesByEndedCount.remove(entry);
+      }
+    }
     if (!entry.getPending().isEmpty()) {
       var key = new Key(entry.getAdvance().getKey());
       if (sign > 0) {
@@ -504,10 +559,11 @@ final class OffsetTable {
     }
   }
 
+  /** A router would retry {@code OVERLOADED}, and so hold the session's other commits. */
   private static Result<Reply> createCapacityFailure(CommandContext context) {
     return Result.ofFailure(
-        ErrorCode.INVALID_REQUEST,
-        "committed offsets would exceed %d bytes for the group and topic, or %d for the shard, which follows from metadata.shard.max.offset.bytes and metadata.state.bytes"
-            .formatted(MAX_ENTRY_BYTES, context.maxOffsetBytes()));
+        ErrorCode.RANGE_UNAVAILABLE,
+        "committed offsets would exceed %d bytes for the shard, which follows from metadata.shard.max.offset.bytes and metadata.state.bytes; delete unused groups, or raise those"
+            .formatted(context.maxOffsetBytes()));
   }
 }

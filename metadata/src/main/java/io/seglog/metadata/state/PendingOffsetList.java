@@ -9,17 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The offsets of one group and topic that wait for the outcomes of their transactions. */
 final class PendingOffsetList {
   /** Only a request that has overtaken its register read needs these, so a few suffice. */
   private static final int MAX_ENDED_COUNT = 256;
 
-  private static final int TRANSACTION_SIZE_BYTES = 160;
+  static final int TRANSACTION_SIZE_BYTES = 160;
 
   /** In the order of their writes. None is empty. */
   private final List<PendingOffsets> writes = new ArrayList<>(0);
@@ -48,6 +48,31 @@ final class PendingOffsetList {
     return writeBytes + (long) TRANSACTION_SIZE_BYTES * endedNumbersByProducerId.size();
   }
 
+  /** Excludes the ended transactions. */
+  long getWriteBytes() {
+    return writeBytes;
+  }
+
+  int getEndedCount() {
+    return endedNumbersByProducerId.size();
+  }
+
+  void removeOldestEnded() {
+    endedNumbersByProducerId.pollFirstEntry();
+  }
+
+  /** Returns the size of the writes that {@code newWrites} end, or replace in all their ranges. */
+  long computeReplacedBytes(List<PendingOffsets> newWrites) {
+    return writes.stream()
+        .filter(write -> newWrites.stream().anyMatch(newWrite -> isReplacedBy(write, newWrite)))
+        .mapToLong(PendingOffsetList::estimateSizeBytes)
+        .sum();
+  }
+
+  Stream<CommittedOffset> streamOffsets() {
+    return writes.stream().flatMap(write -> write.getOffsetsList().stream());
+  }
+
   boolean isEmpty() {
     return writes.isEmpty();
   }
@@ -58,23 +83,15 @@ final class PendingOffsetList {
 
   /** Returns the pending transactions of the same producer that {@code write} reports committed. */
   List<TransactionKey> listCommittedPredecessors(PendingOffsets write) {
-    TransactionKey successor = write.getTransaction();
     return writes.stream()
         .map(PendingOffsets::getTransaction)
-        .filter(transaction ->
-            transaction.getProducerId() == successor.getProducerId()
-                && transaction.getNumber() < successor.getNumber()
-                && transaction.getNumber()
-                    >= successor.getNumber() - write.getCommittedPredecessorCount())
+        .filter(transaction -> isCommittedPredecessor(transaction, write))
         .distinct()
         .toList();
   }
 
   List<Integer> listRangeIndexes() {
-    return List.copyOf(
-        new TreeSet<>(
-            collectRangeIndexes(
-                writes.stream().flatMap(write -> write.getOffsetsList().stream()).toList())));
+    return streamOffsets().map(CommittedOffset::getRangeIndex).distinct().sorted().toList();
   }
 
   /**
@@ -119,7 +136,7 @@ final class PendingOffsetList {
         producerId,
         Math.max(transaction.getNumber(), endedNumbersByProducerId.getOrDefault(producerId, -1L)));
     if (endedNumbersByProducerId.size() > MAX_ENDED_COUNT) {
-      endedNumbersByProducerId.pollFirstEntry();
+      removeOldestEnded();
     }
     return committedOffsets;
   }
@@ -173,6 +190,19 @@ final class PendingOffsetList {
         writeBytes += estimateSizeBytes(writes.get(index)) - estimateSizeBytes(write);
       }
     }
+  }
+
+  private static boolean isCommittedPredecessor(TransactionKey transaction, PendingOffsets write) {
+    TransactionKey successor = write.getTransaction();
+    return transaction.getProducerId() == successor.getProducerId()
+        && transaction.getNumber() < successor.getNumber()
+        && transaction.getNumber() >= successor.getNumber() - write.getCommittedPredecessorCount();
+  }
+
+  private static boolean isReplacedBy(PendingOffsets write, PendingOffsets newWrite) {
+    return isCommittedPredecessor(write.getTransaction(), newWrite)
+        || (write.getTransaction().equals(newWrite.getTransaction())
+            && listOtherOffsets(write, collectRangeIndexes(newWrite.getOffsetsList())).isEmpty());
   }
 
   private static List<CommittedOffset> listOtherOffsets(

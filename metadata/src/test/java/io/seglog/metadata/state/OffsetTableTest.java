@@ -89,10 +89,10 @@ class OffsetTableTest {
     commitOffsets(1, buildOffset(0, 5), buildOffset(1, 5));
     shard.maxOffsetBytes = 1;
 
-    assertFailure(commitOffsets(2, buildOffset(2, 5)), ErrorCode.INVALID_REQUEST);
+    assertFailure(commitOffsets(2, buildOffset(2, 5)), ErrorCode.RANGE_UNAVAILABLE);
     assertFailure(
         shard.executeOperation(buildAdvance(buildGroupKey("h", topicId), 1, 1)),
-        ErrorCode.INVALID_REQUEST);
+        ErrorCode.RANGE_UNAVAILABLE);
     commitOffsets(3, buildOffset(0, 6), CommittedOffset.newBuilder().setRangeIndex(1).build());
     assertThat(fetchOffsets()).containsExactly(buildOffset(0, 6));
   }

@@ -44,7 +44,7 @@ class OffsetTombstoneTest {
     createTombstone("reused");
     advanceEpoch("reused", 3);
 
-    assertFailure(advanceEpoch("other", 1), ErrorCode.INVALID_REQUEST);
+    assertFailure(advanceEpoch("other", 1), ErrorCode.RANGE_UNAVAILABLE);
   }
 
   @Test
@@ -53,7 +53,7 @@ class OffsetTombstoneTest {
     shard.maxOffsetBytes = 2 * GroupEntry.EMPTY_SIZE_BYTES - 1;
     createTombstone("deleted");
 
-    assertFailure(advanceEpoch("other", 1), ErrorCode.INVALID_REQUEST);
+    assertFailure(advanceEpoch("other", 1), ErrorCode.RANGE_UNAVAILABLE);
   }
 
   @Test

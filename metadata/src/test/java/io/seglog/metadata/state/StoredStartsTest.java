@@ -24,6 +24,7 @@ import io.seglog.protocol.message.StartChange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Start positions and offset reset markers. Each read follows a restore from a snapshot. */
@@ -93,6 +94,32 @@ class StoredStartsTest {
 
     assertThat(fetchEntry().getOffsetsList()).containsExactly(buildOffset(0, 1), buildOffset(1, 2));
     assertThat(listStarts()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 9", "6, 0"})
+  void commitsFirstRecordOfRecreatedTopicFromVersion6(int version, long expectedOffset) {
+    shard.commandVersion = version;
+    commitChange(StartChange.newBuilder().setHasKafkaReaders(true));
+    recreateTopic();
+    appendSegment(0);
+
+    commitChange(createChange(OBSERVED, 0, 9).setCommitsRanges(true));
+
+    assertThat(fetchEntry().getOffsetsList()).containsExactly(buildOffset(0, expectedOffset));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 0", "6, 4"})
+  void commitsNoStartBelowTrimFromVersion6(int version, long expectedOffset) {
+    shard.commandVersion = version;
+    commitChange(StartChange.newBuilder().setObservesEmptyRanges(true));
+    appendSegment(0);
+    shard.executeOperation(buildTrim(topicId.getRangeId(0), 4));
+
+    commitChange(createChange(OBSERVED, 0, 9).setCommitsRanges(true));
+
+    assertThat(fetchEntry().getOffsetsList()).containsExactly(buildOffset(0, expectedOffset));
   }
 
   @Test
