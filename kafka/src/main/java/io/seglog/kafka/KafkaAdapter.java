@@ -138,6 +138,7 @@ final class KafkaAdapter {
   ConnectionHandler adoptConnection(
       Connection connection,
       ClientNetwork clientNetwork,
+      long acceptNanos,
       @Nullable ByteBuf firstFrame,
       Runnable closeListener) {
     pauseBacklog.recordRun();
@@ -152,6 +153,7 @@ final class KafkaAdapter {
             frameMemory,
             metrics);
     handler.setNetwork(clientNetwork);
+    handler.setAcceptNanos(acceptNanos);
     handler.setQuotas(new ConnectionQuotas(clientLimiters));
     connections.add(handler);
     handler.setFinishListener(() -> connections.remove(handler));

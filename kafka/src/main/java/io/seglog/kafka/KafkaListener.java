@@ -60,6 +60,10 @@ public final class KafkaListener {
   private final @Nullable PauseBacklog[] pauseBacklogs;
 
   private final List<Cancellable> sockets = new ArrayList<>();
+
+  /** Differs for each connection, so that it keeps the order of the kernel's queue. */
+  private @Nullable Long lastAcceptNanos;
+
   private int nextLoopIndex;
   private boolean draining;
   private boolean drainPending;
@@ -198,6 +202,9 @@ public final class KafkaListener {
 
   /** Accepts a connection on the control loop. */
   private ConnectionHandler acceptConnection(Connection connection, ClientNetwork clientNetwork) {
+    long nowNanos = broker.dataLoops().getFirst().context().environment().clock().getNanoTime();
+    long acceptNanos = lastAcceptNanos == null ? nowNanos : Math.max(nowNanos, lastAcceptNanos + 1);
+    lastAcceptNanos = acceptNanos;
     int loopIndex = nextLoopIndex;
     nextLoopIndex = (loopIndex + 1) % adapters.length;
     BrokerSecurity security = broker.security();
@@ -234,7 +241,8 @@ public final class KafkaListener {
             broker.dataLoops().get(loopIndex).getEventLoop(),
             moved ->
                 getAdapter(loopIndex)
-                    .adoptConnection(moved, clientNetwork, firstFrame, limiter::releaseClient));
+                    .adoptConnection(
+                        moved, clientNetwork, acceptNanos, firstFrame, limiter::releaseClient));
       }
 
       @Override

@@ -53,6 +53,10 @@ final class CommitOrder {
 
   private final Map<Integer, Write> writesByRange = new HashMap<>();
   private final Map<Integer, Write> deletionsByRange = new HashMap<>();
+
+  /** When a transaction without a member last wrote each range. */
+  private final Map<Integer, Long> transactionNanosByRange = new HashMap<>();
+
   private final @Nullable Takeover takeover;
   private @Nullable Write deletion;
   private @Nullable Long recreationNanos;
@@ -78,6 +82,7 @@ final class CommitOrder {
   /** Returns whether no later change may have written a range. */
   boolean allowsDeletion(CommitSendTime sendTime) {
     return !isTopicChangedAfter(sendTime)
+        && transactionNanosByRange.values().stream().noneMatch(nanos -> mayFollow(nanos, sendTime))
         && (sendTime.getUsesShardClock()
             || Stream.concat(writesByRange.values().stream(), deletionsByRange.values().stream())
                 .noneMatch(write -> write.mayOvertake(sendTime)));
@@ -95,9 +100,14 @@ final class CommitOrder {
     memberCommitNanos = nowNanos;
   }
 
+  void recordTransaction(List<CommittedOffset> offsets, long nowNanos) {
+    offsets.forEach(offset -> transactionNanosByRange.put(offset.getRangeIndex(), nowNanos));
+  }
+
   long estimateSizeBytes() {
     return BASE_SIZE_BYTES
-        + (long) WRITE_SIZE_BYTES * (writesByRange.size() + deletionsByRange.size());
+        + (long) WRITE_SIZE_BYTES
+            * (writesByRange.size() + deletionsByRange.size() + transactionNanosByRange.size());
   }
 
   /**
@@ -106,6 +116,7 @@ final class CommitOrder {
    */
   private boolean isRangeChangedAfter(CommitSendTime sendTime, CommittedOffset offset) {
     return mayOvertake(deletionsByRange.get(offset.getRangeIndex()), sendTime)
+        || mayFollow(transactionNanosByRange.get(offset.getRangeIndex()), sendTime)
         || ((offset.hasOffset() || !sendTime.getUsesShardClock())
             && mayOvertake(writesByRange.get(offset.getRangeIndex()), sendTime));
   }
@@ -120,8 +131,13 @@ final class CommitOrder {
             && !sendTime.getIsOfConnection()
             && sendTime.getNanos() - recreationNanos < 0)
         || mayOvertake(deletion, sendTime)
-        || (memberCommitNanos != null
-            && !sendTime.getUsesShardClock()
-            && sendTime.getNanos() - memberCommitNanos < 0);
+        || mayFollow(memberCommitNanos, sendTime);
+  }
+
+  /** A consumer's commit fences no client that repeats no request. */
+  private static boolean mayFollow(@Nullable Long commitNanos, CommitSendTime sendTime) {
+    return commitNanos != null
+        && !sendTime.getUsesShardClock()
+        && sendTime.getNanos() - commitNanos < 0;
   }
 }

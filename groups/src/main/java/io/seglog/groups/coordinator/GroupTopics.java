@@ -253,10 +253,6 @@ final class GroupTopics {
     listMatchingTopics("", new LinkedHashMap<>(), callback);
   }
 
-  boolean matchesPattern(String name) {
-    return matchingNames.contains(name);
-  }
-
   boolean isOversizedPattern(String pattern) {
     return oversizedPatterns.contains(pattern);
   }

@@ -42,10 +42,19 @@ final class MemberCommitOrder {
       // A converted send time is too early by any delay, so it would not fence an older connection.
       latestSendTimeNanos = nowNanos;
     }
-    if (isForwarded || commitConnection != null) {
+    if (storesConnection(sendTime) || commitConnection != null) {
       commitConnection = connection;
     }
     return true;
+  }
+
+  /**
+   * Returns whether the commit sets {@link #commitConnection}. A direct one sets the default
+   * instance if its library may also use a gateway, as sarama does when a request precedes its
+   * name.
+   */
+  static boolean storesConnection(CommitSendTime sendTime) {
+    return sendTime.hasGatewayConnection() || sendTime.hasFirstCommitNanos();
   }
 
   private boolean isAfterTakeover(CommitSendTime sendTime) {

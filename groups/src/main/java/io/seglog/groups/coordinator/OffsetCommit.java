@@ -1,5 +1,6 @@
 package io.seglog.groups.coordinator;
 
+import com.google.re2j.Pattern;
 import io.seglog.groups.statemachine.AssignableTopic;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.protocol.Failures;
@@ -37,7 +38,8 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       return;
     }
     // The next coordinator must know the connection of every acknowledged commit.
-    boolean storesConnection = request.hasMember() && request.getSendTime().hasGatewayConnection();
+    boolean storesConnection =
+        request.hasMember() && MemberCommitOrder.storesConnection(request.getSendTime());
     runTopics(
         this::startTopic,
         storesConnection ? result -> group.respondAfterWrite(result, callback) : callback);
@@ -194,6 +196,8 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
       OffsetWriter writer = topic.findWriter().orElseThrow();
       if (request.hasMember()) {
         writer.getCommitOrder().recordMemberCommit(context.getNanoTime());
+      } else if (request.hasTransaction()) {
+        writer.getCommitOrder().recordTransaction(result.getValue(), context.getNanoTime());
       }
       Consumer<Result<Empty>> respond =
           outcome -> {
@@ -410,11 +414,17 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
         throw GroupErrors.toException(GroupDeleter.createNotEmptyFailure(group.getName()));
       }
       if (group.listSubscribedTopics().contains(topic.name())
-          || group.getTopics().matchesPattern(topic.name())
+          || matchesPattern(topic.name())
           || group.hasUnknownSubscription()) {
         throw Errors.GROUP_SUBSCRIBED_TO_TOPIC.exception();
       }
     }
+  }
+
+  /** The group's last listing lacks a new topic, and a new coordinator has none yet. */
+  private boolean matchesPattern(String topicName) {
+    return group.getMembers().listPatterns().stream()
+        .anyMatch(pattern -> Pattern.matches(pattern, topicName));
   }
 
   /** As in Kafka, a member may commit any offset of a topic to which it does not subscribe. */

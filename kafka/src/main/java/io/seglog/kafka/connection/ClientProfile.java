@@ -77,6 +77,11 @@ public final class ClientProfile {
 
   // Connections
 
+  /** sarama 1.30 to 1.45 sends its first request without waiting for the ApiVersions response. */
+  boolean awaitsApiVersions() {
+    return library != SARAMA;
+  }
+
   /** sarama drops an idle connection only after a reset. A fetch on a closed one costs it 2 s. */
   public boolean ignoresEndOfStream() {
     return library == SARAMA;

@@ -95,6 +95,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   private BooleanSupplier isolationCheck = () -> false;
   private int pauseCount;
   private boolean peerCloseDeferred;
+  private long acceptNanos;
   private boolean closePending;
   private boolean closed;
 
@@ -262,6 +263,15 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   public Address getRemoteAddress() {
     return connection.getRemoteAddress();
+  }
+
+  /** Unlike {@link #getStartNanos}, this is no later if the first request is delayed. */
+  public long getAcceptNanos() {
+    return acceptNanos;
+  }
+
+  public void setAcceptNanos(long newAcceptNanos) {
+    acceptNanos = newAcceptNanos;
   }
 
   /** Returns when the first request arrived. */

@@ -37,9 +37,9 @@ public final class PauseBacklog {
   public OptionalLong findPauseStartNanos(KafkaConnection connection) {
     recordRun();
     long pauseEndNanos = detector.getPauseEndNanos();
-    // A client waits for the response to ApiVersions before it sends another request.
     boolean isSentAfterPause =
         connection.hasUsedApi(ApiKeys.API_VERSIONS)
+            && connection.getProfile().awaitsApiVersions()
             && connection.getStartNanos() - pauseEndNanos >= 0;
     long unreadSinceNanos =
         connection.findBackpressureStartNanos().orElse(detector.getLastRunNanos());

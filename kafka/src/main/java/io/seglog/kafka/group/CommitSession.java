@@ -1,9 +1,11 @@
 package io.seglog.kafka.group;
 
 import io.seglog.groups.coordinator.GroupCoordinator;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.TopicOffsets;
@@ -14,11 +16,16 @@ import java.util.function.Consumer;
  * opens a new connection, so its later commits have later send times. Confined to the control loop.
  */
 final class CommitSession {
+  private static final Failure REPETITION_REQUIRED =
+      Failures.create(
+          ErrorCode.SHARD_UNAVAILABLE, "the commit may precede one on an earlier coordinator");
+
   private final GroupCoordinator coordinator;
 
   private final Runnable connectionCloser;
   private CommitSendTime sendTime;
   private boolean isSendTimeRenewed;
+  private boolean hasRequestedRepetition;
 
   /** {@code sendTime} is of the time at which the connection opened. */
   CommitSession(GroupCoordinator coordinator, CommitSendTime sendTime, Runnable connectionCloser) {
@@ -32,6 +39,10 @@ final class CommitSession {
     coordinator.commitOffsets(
         commit.setSendTime(sendTime).build(),
         result -> {
+          if (result.hasErrorCode(ErrorCode.STALE_EPOCH) && tryRequestRepetition()) {
+            callback.accept(Result.ofFailure(REPETITION_REQUIRED));
+            return;
+          }
           if (result.isSuccess() && result.getValue().hasSendTime()) {
             handleResponse(result.getValue());
           } else if (result.hasErrorCode(ErrorCode.STALE_EPOCH)) {
@@ -48,6 +59,20 @@ final class CommitSession {
   /** Makes the client continue on a new connection, which has a later send time. */
   void closeConnection() {
     connectionCloser.run();
+  }
+
+  /**
+   * A close would also interrupt the connection's fetches. Only a client that still uses the
+   * connection repeats a refused commit, so the repetition was sent after now.
+   */
+  private boolean tryRequestRepetition() {
+    if (hasRequestedRepetition || !sendTime.hasFirstCommitNanos()) {
+      return false;
+    }
+    hasRequestedRepetition = true;
+    long nowNanos = coordinator.createCurrentSendTime().getNanos();
+    sendTime = sendTime.toBuilder().setFirstCommitNanos(nowNanos).build();
+    return true;
   }
 
   private void handleResponse(GroupOffsetsResponse response) {

@@ -120,7 +120,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             call.getHeader().clientId(),
             connection.getRemoteAddress().host(),
             call.getVersion(),
-            groups.getLocalCoordinator().createSendTime(connection.getStartNanos()));
+            groups.getLocalCoordinator().createSendTime(connection.getAcceptNanos()));
     CommitSession session =
         GroupRequests.changesOffsets(call.getRequest()) ? getCommitSession(call) : null;
     return new CoordinatorRequestHandler(
@@ -188,7 +188,7 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
         new GroupForwarder(
             context.broker(),
             new ConnectionSendTimes(
-                incarnation, connection.getStartNanos(), findCommitStartNanos(call)),
+                incarnation, connection.getAcceptNanos(), findCommitStartNanos(call)),
             createCloser(call));
     connection.addCloseListener(forwarder::close);
     return forwarder;
@@ -207,22 +207,17 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             .setUsesShardClock(!connection.getProfile().repeatsAdminRequests());
     if (!connection.getProfile().handlesAllRetries()) {
       // The others share a connection with their fetches, so it predates a move of the group.
-      sendTime.setFirstCommitNanos(coordinator.createCurrentSendTime().getNanos());
+      sendTime.setFirstCommitNanos(sendTime.getNanos());
     }
     return new CommitSession(coordinator, sendTime.build(), createCloser(call));
   }
 
-  /**
-   * No generation fences a request without a member, whose connection may have waited in a pause.
-   */
+  /** The kernel may have accepted the connection, and its first requests, during a pause. */
   private long findCommitStartNanos(KafkaCall<?> call) {
     KafkaConnection connection = call.getConnection();
-    long startNanos = connection.getStartNanos();
-    return call.getRequest() instanceof OffsetCommitRequest commit
-            && !commit.data().memberId().isEmpty()
-        ? startNanos
-        : Math.min(
-            startNanos, context.pauseBacklog().findPauseStartNanos(connection).orElse(startNanos));
+    long startNanos = connection.getAcceptNanos();
+    return Math.min(
+        startNanos, context.pauseBacklog().findPauseStartNanos(connection).orElse(startNanos));
   }
 
   private Runnable createCloser(KafkaCall<?> call) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
+import io.seglog.runtime.Environment;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
@@ -35,6 +36,7 @@ class DelayedGroupRequestTest {
   private static final String TOPIC = "clicks";
 
   private final GroupCluster cluster = new GroupCluster(3);
+  private final Environment clientEnvironment = cluster.simulator.createEnvironment("unnamed");
 
   @BeforeEach
   void createTopic() {
@@ -70,6 +72,122 @@ class DelayedGroupRequestTest {
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
     member.reconnect(library);
     assertThat(member.commitOffset(TOPIC, 11)).isEqualTo(Errors.NONE);
+  }
+
+  /** sarama also fetches on a connection, so that can precede its first commit by any time. */
+  @Test
+  void refusesFirstCommitOfConnectionAfterGroupMovedAwayAndBack() {
+    var member = new ClassicMember(cluster, "sarama", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    SimulatedKafkaClient idle = cluster.connectKafkaClient("sarama");
+    SimulatedBroker first = cluster.drainCoordinator();
+    SimulatedKafkaClient delayed = member.reconnect("sarama");
+    assertThat(member.commitOffset(TOPIC, 10)).isEqualTo(Errors.NONE);
+    cluster.setState(first, BrokerState.ACTIVE);
+
+    deliverRequest(delayed, member.createCommit(TOPIC, 5), 8);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+    member.client = idle;
+    assertThat(member.commitOffset(TOPIC, 11)).isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(member.commitOffset(TOPIC, 11)).isEqualTo(Errors.NONE);
+  }
+
+  /** sarama 1.30 to 1.45 can send a request before its name, and then gets a gateway. */
+  @Test
+  void refusesGatewayCommitThatPrecedesDirectOneAndMove() {
+    var member = new ClassicMember(cluster, "sarama", TOPIC);
+    member.takeRanges(TOPIC, 1);
+    SimulatedKafkaClient delayed = connectWithoutName(findOtherBroker());
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    member.reconnect("sarama");
+    assertThat(member.commitOffset(TOPIC, 10)).isEqualTo(Errors.NONE);
+    cluster.drainCoordinator();
+
+    deliverRequest(delayed, member.createCommit(TOPIC, 5), 8);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  /** The kernel of the paused broker takes the connection and its commit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesMemberCommitThatWaitedInPausedBroker(boolean isCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    SimulatedBroker paused = isCoordinator ? cluster.getCoordinator() : findOtherBroker();
+    paused.getMachine().getProcess().setPaused(true);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    connectWithoutName(paused).sendRequest(member.createCommit(TOPIC, 10), 8);
+    cluster.simulator.runFor(Duration.ofSeconds(15));
+    member.client = connectWithoutName(cluster.getCoordinator());
+    assertThat(member.commitOffset(TOPIC, 100)).isEqualTo(Errors.NONE);
+
+    paused.getMachine().getProcess().setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(100L);
+    member.client = connectWithoutName(paused);
+    assertThat(member.commitOffset(TOPIC, 101)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void refusesMemberCommitThatIsFirstRequestOfEarlierConnection() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    SimulatedKafkaClient delayed = connectWithoutName(findOtherBroker());
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    member.client = connectWithoutName(findOtherBroker());
+    assertThat(member.commitOffset(TOPIC, 10)).isEqualTo(Errors.NONE);
+
+    deliverRequest(delayed, member.createCommit(TOPIC, 5), 8);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  @Test
+  void keepsLastOfMemberCommitsThatWaitedInOnePause() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    SimulatedBroker gateway = findOtherBroker();
+    gateway.getMachine().getProcess().setPaused(true);
+    for (int offset = 1; offset <= 8; offset++) {
+      connectWithoutName(gateway).sendRequest(member.createCommit(TOPIC, offset), 8);
+      cluster.simulator.runFor(Duration.ofMillis(250));
+    }
+
+    gateway.getMachine().getProcess().setPaused(false);
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(8L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesOffsetDeletionInTopicOfPattern(boolean isAfterMove) {
+    cluster.createTopic("clicks-2", 1);
+    cluster.sendCommit(null, "clicks-2", 5);
+    cluster
+        .connectKafkaClient()
+        .callApi(GroupRequests.createJoin().setSubscribedTopicRegex("clicks-.*"), 1);
+    cluster.simulator.runFor(Duration.ofSeconds(2));
+    if (isAfterMove) {
+      cluster.drainCoordinator();
+    } else {
+      cluster.createTopic("clicks-3", 1);
+    }
+
+    var response =
+        (OffsetDeleteResponseData)
+            cluster
+                .connectKafkaClient()
+                .callApi(
+                    GroupRequests.createOffsetDeletion(isAfterMove ? "clicks-2" : "clicks-3"), 0);
+
+    assertThat(response.topics())
+        .flatMap(topic -> topic.partitions())
+        .map(partition -> Errors.forCode(partition.errorCode()))
+        .containsExactly(Errors.GROUP_SUBSCRIBED_TO_TOPIC);
   }
 
   @ParameterizedTest
@@ -289,6 +407,17 @@ class DelayedGroupRequestTest {
     deliverRequest(delayed, createReset(1), 8);
 
     assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  private SimulatedBroker findOtherBroker() {
+    return cluster.brokers.getBrokers().stream()
+        .filter(broker -> !broker.equals(cluster.getCoordinator()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private SimulatedKafkaClient connectWithoutName(SimulatedBroker broker) {
+    return new SimulatedKafkaClient(cluster.brokers, clientEnvironment, broker);
   }
 
   private void commitAsMember(long offset) {
