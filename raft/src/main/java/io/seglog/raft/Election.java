@@ -1,5 +1,6 @@
 package io.seglog.raft;
 
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
@@ -8,10 +9,12 @@ import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.Vote;
 import io.seglog.protocol.message.raft.VoteRequest;
 import io.seglog.protocol.message.raft.VoteResponse;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,7 @@ final class Election {
   private final LocalMember local;
   private final RandomGenerator random;
   private final Map<MemberId, RecoveryState> grantsByVoter = new LinkedHashMap<>();
+  private final Set<MemberId> copiedVoters = new HashSet<>();
   private Phase phase = Phase.IDLE;
   private @Nullable MemberId lastLeader;
   private int elapsedTicks;
@@ -120,6 +124,7 @@ final class Election {
 
   /** Handles a pre-vote request of any term. A refusal may start a campaign. */
   void handlePreVoteRequest(MemberId candidate, RaftMessage request, boolean hasLiveLeader) {
+    recordCopy(candidate, request.getVoteRequest().getCopied());
     LogPosition position = request.getVoteRequest().getLastPosition();
     boolean granted =
         !hasLiveLeader
@@ -148,6 +153,7 @@ final class Election {
   /** Handles a response whose term is at most the local term. */
   void handleVoteResponse(MemberId voter, RaftMessage message) {
     VoteResponse response = message.getVoteResponse();
+    recordCopy(voter, response.getCopied());
     boolean isCurrent =
         response.getPreVote()
             ? phase == Phase.PRE_VOTE
@@ -175,6 +181,21 @@ final class Election {
     }
     onLeaderContact(local.id);
     return true;
+  }
+
+  /** A member on copied files counts as restarted once it has seen that every voter is on some. */
+  private void recordCopy(MemberId sender, boolean isCopied) {
+    if (isCopied && local.storage.getHardState().getCopyState() == CopyState.COPIED) {
+      copiedVoters.addAll(List.of(local.id, sender));
+      if (copiedVoters.containsAll(local.log.getConfiguration().getVotersList())) {
+        local.storage.markGroupCopied();
+      }
+    }
+  }
+
+  private boolean isCopied() {
+    CopyState state = local.storage.getHardState().getCopyState();
+    return state == CopyState.COPIED || state == CopyState.GROUP_COPIED;
   }
 
   private @Nullable RecoveryState findGrant(MemberId voter) {
@@ -263,7 +284,8 @@ final class Election {
             .setVoteRequest(
                 VoteRequest.newBuilder()
                     .setPreVote(phase == Phase.PRE_VOTE)
-                    .setLastPosition(local.log.getLastPosition())));
+                    .setLastPosition(local.log.getLastPosition())
+                    .setCopied(isCopied())));
   }
 
   private void sendVoteResponse(
@@ -272,7 +294,11 @@ final class Election {
         requestedVote.getCandidate(),
         RaftMessage.newBuilder()
             .setRequesterIncarnation(requestedVote.getIncarnation())
-            .setVoteResponse(VoteResponse.newBuilder().setPreVote(preVote).setGranted(granted)),
+            .setVoteResponse(
+                VoteResponse.newBuilder()
+                    .setPreVote(preVote)
+                    .setGranted(granted)
+                    .setCopied(isCopied())),
         local.getVoteState(candidatePosition));
   }
 

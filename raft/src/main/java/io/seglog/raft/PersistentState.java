@@ -1,5 +1,6 @@
 package io.seglog.raft;
 
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.RaftRecord;
 import io.seglog.protocol.message.raft.Vote;
@@ -76,7 +77,7 @@ final class PersistentState {
   }
 
   boolean isDurablyComplete() {
-    return durableHardState.getComplete();
+    return durableHardState.getComplete() && !StoredState.mayBeOutdated(durableHardState);
   }
 
   /** Returns whether this member has voted in its term, and that vote is not durable yet. */
@@ -99,7 +100,12 @@ final class PersistentState {
 
   void markComplete() {
     fragments = List.of();
-    setHardState(hardState.toBuilder().setComplete(true).clearDamagedLogEnd().build());
+    setHardState(
+        hardState.toBuilder().setComplete(true).clearDamagedLogEnd().clearCopyState().build());
+  }
+
+  void markGroupCopied() {
+    setHardState(hardState.toBuilder().setCopyState(CopyState.GROUP_COPIED).build());
   }
 
   /**

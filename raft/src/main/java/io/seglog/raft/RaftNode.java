@@ -122,6 +122,11 @@ public final class RaftNode {
     return local.getRecoveryState();
   }
 
+  /** Returns whether this member has started on restored or copied files, and not yet rejoined. */
+  public boolean mayBeOutdated() {
+    return StoredState.mayBeOutdated(local.storage.getHardState());
+  }
+
   /** Returns the leader of the current term, unless it is unknown or presumed to have failed. */
   public @Nullable MemberId findLeaderId() {
     if (leader != null) {

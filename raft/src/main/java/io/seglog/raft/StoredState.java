@@ -1,7 +1,9 @@
 package io.seglog.raft;
 
 import io.seglog.protocol.message.raft.Configuration;
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.protocol.message.raft.HardState;
+import io.seglog.protocol.message.raft.HardStateOrBuilder;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.RaftEntry;
 import io.seglog.protocol.message.raft.RaftRecord;
@@ -71,6 +73,27 @@ public record StoredState(RaftRecord checkpoint, RaftSnapshot snapshot) {
             .setComplete(true)
             .build();
     return new StoredState(log.createCheckpoint(hardState), foundingSnapshot);
+  }
+
+  /** Returns the state after a start on files of which {@code copyState} is known. */
+  public StoredState withCopyState(CopyState copyState) {
+    HardState.Builder hardState = checkpoint.getHardState().toBuilder();
+    if (hasLog()
+        && copyState != CopyState.ORIGINAL
+        && hardState.getCopyState() != CopyState.RESTORED) {
+      hardState.setCopyState(copyState);
+    }
+    if (!mayBeOutdated(hardState)) {
+      return this;
+    }
+    // The end of a copied log says nothing about the entries that its member has acknowledged.
+    return new StoredState(
+        checkpoint.toBuilder().setHardState(hardState.clearDamagedLogEnd()).build(), snapshot);
+  }
+
+  static boolean mayBeOutdated(HardStateOrBuilder hardState) {
+    return hardState.getCopyState() == CopyState.RESTORED
+        || hardState.getCopyState() == CopyState.COPIED;
   }
 
   /** Returns whether there is an entry or a snapshot. */

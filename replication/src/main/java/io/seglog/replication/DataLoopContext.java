@@ -10,7 +10,11 @@ import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.storage.SegmentStore;
 
-/** The collaborators that the services of one data loop share. */
+/**
+ * The collaborators that the services of one data loop share.
+ *
+ * @param isRestored this process has started on a backup of its data directory
+ */
 public record DataLoopContext(
     int loopIndex,
     int loopCount,
@@ -22,7 +26,8 @@ public record DataLoopContext(
     MetadataService metadata,
     Membership membership,
     Placement placement,
-    TrafficMeter traffic) {
+    TrafficMeter traffic,
+    boolean isRestored) {
   public DataLoopContext(
       int loopIndex,
       int loopCount,
@@ -45,7 +50,24 @@ public record DataLoopContext(
         metadata,
         membership,
         placement,
-        new TrafficMeter(environment.eventLoop(), metadata));
+        new TrafficMeter(environment.eventLoop(), metadata),
+        /* isRestored= */ false);
+  }
+
+  public DataLoopContext withRestored(boolean restored) {
+    return new DataLoopContext(
+        loopIndex,
+        loopCount,
+        identity,
+        settings,
+        environment,
+        rpc,
+        store,
+        metadata,
+        membership,
+        placement,
+        traffic,
+        restored);
   }
 
   public boolean ownsRange(RangeId rangeId) {

@@ -1,11 +1,13 @@
 package io.seglog.server;
 
 import io.seglog.metadata.hosting.bootstrap.PlanAcceptor;
+import io.seglog.metadata.hosting.store.CopyMarker;
 import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.maintenance.RepairThrottles;
 import io.seglog.runtime.Environment;
@@ -38,6 +40,7 @@ public record BrokerContext(
     BrokerIdentity identity,
     BrokerInfo info,
     boolean isNewStorage,
+    boolean isRestored,
     RepairThrottles repairThrottles,
     BrokerTenants brokerTenants,
     MemoryBudget requestMemory,
@@ -89,6 +92,7 @@ public record BrokerContext(
         identity,
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
         storage.getStorageId() == newStorageId,
+        CopyMarker.readState(disk) == CopyState.RESTORED,
         RepairThrottles.fromSettings(settings, environment.clock()),
         new BrokerTenants(environment.clock().getNanoTime()),
         requestMemory,

@@ -2,8 +2,10 @@ package io.seglog.server;
 
 import io.seglog.kafka.KafkaListener;
 import io.seglog.membership.gossip.identity.MembershipRefusedException;
+import io.seglog.metadata.hosting.store.CopyMarker;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.protocol.record.CodecUnavailableException;
 import io.seglog.protocol.record.Compression;
 import io.seglog.runtime.Environment;
@@ -110,6 +112,7 @@ public final class BrokerMain {
           "--restored needs a restored data directory, but %s has no identity file. Correct data.dir."
               .formatted(disk));
     }
+    CopyMarker.writeState(disk, CopyState.RESTORED);
     for (int loopIndex = 0; loopIndex < identity.getDataLoopCount(); loopIndex++) {
       SegmentStores.markAsRestored(disk, loopIndex);
     }

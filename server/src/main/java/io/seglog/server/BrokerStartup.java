@@ -6,10 +6,12 @@ import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.gateway.LinkMonitor;
 import io.seglog.metadata.admin.ShardSplitHandler;
+import io.seglog.metadata.hosting.store.CopyMarker;
 import io.seglog.protocol.OperatorMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.replication.compaction.CompactionResources;
 import io.seglog.replication.maintenance.InventoryAudit;
 import io.seglog.runtime.Address;
@@ -35,6 +37,7 @@ import io.seglog.server.operations.DiskReplacement;
 import io.seglog.server.operations.OperatorServices;
 import io.seglog.server.recovery.ShardRecoveryService;
 import io.seglog.server.usage.UsageServices;
+import io.seglog.storage.SegmentStores;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,6 +101,9 @@ final class BrokerStartup {
   }
 
   private void startServices(BrokerContext context, Environment environment) throws IOException {
+    if (SegmentStores.isCopy(disk, /* loopIndex= */ 0)) {
+      CopyMarker.writeState(disk, CopyState.COPIED);
+    }
     ControlLoop control = ControlLoop.startServices(context, environment);
     Quarantine.startDeletions(context, control);
     startDataLoops(context, control);
@@ -216,6 +222,7 @@ final class BrokerStartup {
     nodesByService.forEach(node -> node.setReverseConnector(reverseConnector));
     Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
     try {
+      CopyMarker.clearState(disk);
       // Unlike controlEnvironment, the loop's own environment has TLS if security is on.
       Network network = broker.controlLoop().environment().network();
       network.listen(address, acceptor::acceptConnection);

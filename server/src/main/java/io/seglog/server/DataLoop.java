@@ -51,16 +51,17 @@ public record DataLoop(
                 result
                     .map(store ->
                         new DataLoopContext(
-                            loopIndex,
-                            loopCount,
-                            broker.identity(),
-                            broker.settings(),
-                            environment,
-                            broker.createRpcNode(environment),
-                            store,
-                            control.router().createLoopService(environment.eventLoop()),
-                            control.membership(),
-                            control.membership().getPlacement()))
+                                loopIndex,
+                                loopCount,
+                                broker.identity(),
+                                broker.settings(),
+                                environment,
+                                broker.createRpcNode(environment),
+                                store,
+                                control.router().createLoopService(environment.eventLoop()),
+                                control.membership(),
+                                control.membership().getPlacement())
+                            .withRestored(broker.isRestored()))
                     .map(context -> createServices(broker, compaction, control, context))));
   }
 

@@ -63,6 +63,11 @@ public final class SegmentStores {
     StoreRecovery.markAsCopy(new StoreDirectory(disk, getDirectoryName(loopIndex)));
   }
 
+  /** Returns whether a closed store shows that it is a copy of the one that last ran. Blocks. */
+  public static boolean isCopy(Disk disk, int loopIndex) throws IOException {
+    return StoreRecovery.isCopy(new StoreDirectory(disk, getDirectoryName(loopIndex)));
+  }
+
   public static String getDirectoryName(int loopIndex) {
     return "segments-" + loopIndex;
   }

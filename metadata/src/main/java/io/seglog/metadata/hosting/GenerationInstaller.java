@@ -66,6 +66,7 @@ public final class GenerationInstaller {
           .setCurrent(
               node.getRecoveryState() == RecoveryState.RECOVERED
                   && replicas.getWitness().hasSeenQuorumEnd(shardId))
+          .setOutdated(node.mayBeOutdated())
           .setExpectsLeader(
               replica.hasLeader() || (node.canCampaign() && node.isQuorumReachable()));
     }

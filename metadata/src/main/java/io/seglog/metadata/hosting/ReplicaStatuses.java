@@ -54,7 +54,7 @@ final class ReplicaStatuses {
           "; brokers " + restarted + " restarted, so they count only if all voters answer");
     }
     if (!incomplete.isEmpty()) {
-      problem.append("; brokers " + incomplete + " have damaged or missing Raft files");
+      problem.append("; brokers " + incomplete + " have damaged, missing or restored Raft files");
     }
     if (!lost.isEmpty()) {
       problem.append("; the disks of brokers " + lost + " are lost");

@@ -16,7 +16,8 @@ import java.util.stream.IntStream;
 /**
  * Corrects the replicas of sealed segments by what the data directories hold.
  *
- * @param missingStorages the directories that were not examined, those that may return first
+ * @param missingStorages the directories that were not examined or are outdated, those that may
+ *     return first
  */
 record ReplicaLists(ShardInventory inventory, List<BrokerIdentity> missingStorages) {
   /** Returns whether a directory that had all of {@code segment} no longer has any of it. */
@@ -24,6 +25,7 @@ record ReplicaLists(ShardInventory inventory, List<BrokerIdentity> missingStorag
     ReplicaSet listed = ReplicaSet.fromSegment(segment);
     return listed.replicas().stream()
         .filter(storage -> listed.isComplete(storage) && inventory.isExamined(storage))
+        .filter(storage -> !missingStorages.contains(storage))
         .anyMatch(storage -> copies.stream().noneMatch(copy -> copy.storage().equals(storage)));
   }
 

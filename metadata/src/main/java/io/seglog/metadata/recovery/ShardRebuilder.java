@@ -48,8 +48,10 @@ public final class ShardRebuilder {
    *
    * @param shard the shard's id and interval, and the number of the new generation
    * @param storages data directories that count as missing unless the inventory has them
+   * @param outdatedStorages restored directories, which count as missing beside their replicas
    */
-  public record Inputs(ShardInfo shard, List<BrokerIdentity> storages) {}
+  public record Inputs(
+      ShardInfo shard, List<BrokerIdentity> storages, List<BrokerIdentity> outdatedStorages) {}
 
   private final ShardState state;
   private final ShardInventory inventory;
@@ -138,7 +140,6 @@ public final class ShardRebuilder {
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
   }
 
-  /** Omits a replaced disk that neither a segment nor the inputs name. */
   private List<BrokerIdentity> listMissingStorages() {
     var storages = new LinkedHashSet<BrokerIdentity>();
     Consumer<BrokerIdentity> addStorage =
@@ -155,6 +156,7 @@ public final class ShardRebuilder {
             .forEach(segment -> segment.getReplicasList().forEach(addStorage));
       }
     }
+    storages.addAll(inputs.outdatedStorages());
     return List.copyOf(storages);
   }
 

@@ -261,7 +261,8 @@ class ShardRebuilderTest {
     ShardInfo shard =
         ShardInfo.newBuilder().setLastHash(Integer.MAX_VALUE).setGeneration(generation).build();
     var rebuilder =
-        new ShardRebuilder(source, inventory, new ShardRebuilder.Inputs(shard, absentMembers));
+        new ShardRebuilder(
+            source, inventory, new ShardRebuilder.Inputs(shard, absentMembers, List.of()));
     return ShardSnapshots.decodeState(0, rebuilder.encodeSnapshot());
   }
 

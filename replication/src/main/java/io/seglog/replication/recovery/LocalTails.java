@@ -43,7 +43,10 @@ final class LocalTails {
   PeerRequests.FenceReply describeReplica(SegmentId segmentId) {
     StoredSegment stored = store.findSegment(segmentId);
     return new PeerRequests.FenceReply(
-        context.loop().identity(), getEndOffset(segmentId), stored != null && stored.isDamaged());
+        context.loop().identity(),
+        getEndOffset(segmentId),
+        // A backup may lack any number of the batches that its earlier process has acknowledged.
+        context.loop().isRestored() || (stored != null && stored.isDamaged()));
   }
 
   void readChunk(SegmentId segmentId, long offset, Consumer<Result<ByteBuf>> callback) {

@@ -52,7 +52,7 @@ record QuorumGuard(MembershipService membership, BrokerCaller caller) {
                   ? Result.DONE
                   : Result.ofFailure(
                       ErrorCode.INVALID_REQUEST,
-                      "this disk of broker %d is the last chance of a quorum, or the last log, of shards %s. Restore it or a backup of it if you can. Otherwise run for each shard: seglog shard recover ID --accept-data-loss. To exclude the disk first, add --accept-data-loss"
+                      "this disk of broker %d is the last chance of a quorum, or the last log, of shards %s. Start the broker on it if you can; a backup of it does not count toward a quorum. Otherwise run for each shard: seglog shard recover ID --accept-data-loss. To exclude the disk first, add --accept-data-loss"
                           .formatted(storage.getBrokerId(), HealthReport.formatIds(shardIds))));
         });
   }

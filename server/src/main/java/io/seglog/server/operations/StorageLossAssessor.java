@@ -130,7 +130,8 @@ record StorageLossAssessor(
                   "shard %d has no quorum, and has already lost a voter"
                       .formatted(replica.getShardId()))
               .ifPresentOrElse(
-                  callback, () -> inspectLogs(storage, unavailableShardIds, voterIds, callback));
+                  callback,
+                  () -> inspectLogs(storage, unavailableShardIds, voterIds, replicas, callback));
         });
   }
 
@@ -138,6 +139,7 @@ record StorageLossAssessor(
       BrokerIdentity storage,
       List<Integer> shardIds,
       List<Integer> voterIds,
+      List<ShardReplicaStatus> replicas,
       Consumer<String> callback) {
     var request =
         InspectShardLogsRequest.newBuilder()
@@ -157,13 +159,30 @@ record StorageLossAssessor(
         result ->
             callback.accept(
                 result.isSuccess()
-                    ? findLogBlocker(shardIds, result.getValue())
+                    ? findLogBlocker(shardIds, replicas, result.getValue())
                     : "a voter of a shard without a quorum has not inspected its log"));
   }
 
   /** The newest log of the other voters has every committed entry. */
-  private static String findLogBlocker(
-      List<Integer> shardIds, List<InspectShardLogsResponse> responses) {
+  static String findLogBlocker(
+      List<Integer> shardIds,
+      List<ShardReplicaStatus> replicas,
+      List<InspectShardLogsResponse> responses) {
+    // A log that has stopped its replica or fails to replay may be the newest.
+    for (int shardId : shardIds) {
+      long logCount =
+          replicas.stream()
+              .filter(replica -> replica.getShardId() == shardId && replica.getLastIndex() > 0)
+              .count();
+      long inspectedCount =
+          responses.stream()
+              .flatMap(response -> response.getShardsList().stream())
+              .filter(log -> log.getShardId() == shardId && log.getLastPosition().getIndex() > 0)
+              .count();
+      if (inspectedCount < logCount) {
+        return "a voter cannot replay its log of shard " + shardId;
+      }
+    }
     Map<Integer, ShardLogInspection> newestByShard =
         responses.stream()
             .flatMap(response -> response.getShardsList().stream())

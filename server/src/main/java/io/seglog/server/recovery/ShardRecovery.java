@@ -107,7 +107,8 @@ public final class ShardRecovery {
                           // No source names those that were first used after its last entry.
                           control.membership().listLostStorages().stream())
                       .flatMap(Function.identity())
-                      .toList());
+                      .toList(),
+                  survey.listOutdatedStorages());
           step = Step.REBUILD;
           runOnWorker(
               () -> new ShardRebuilder(source, inventory, inputs),

@@ -18,6 +18,7 @@ import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ResumeCleanup;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardReplicaSummary;
 import io.seglog.protocol.message.SurveyShardRequest;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
@@ -73,12 +74,14 @@ public final class ShardRecoveryService {
                 () -> call.sendResponse(recoveries.startRecovery(call.getRequest()))));
     rpc.registerMethod(
         ShardSurvey.SURVEY_SHARD,
-        call ->
-            call.sendResponse(
-                installer
-                    .surveyShard(call.getRequest())
-                    .setRecoveryStep(recoveries.getStep(call.getRequest().getShardId()))
-                    .build()));
+        call -> {
+          ShardReplicaSummary.Builder summary = installer.surveyShard(call.getRequest());
+          call.sendResponse(
+              summary
+                  .setOutdated(summary.getOutdated() || broker.context().isRestored())
+                  .setRecoveryStep(recoveries.getStep(call.getRequest().getShardId()))
+                  .build());
+        });
     rpc.registerMethod(
         GenerationFounder.INSTALL_GENERATION,
         call -> installer.installChunk(call.getRequest(), call::sendResult));

@@ -186,6 +186,14 @@ record ShardSurvey(
         findNewestSurvivor().stream().flatMap(newest -> newest.summary().getVotersList().stream()));
   }
 
+  List<BrokerIdentity> listOutdatedStorages() {
+    return respondents.stream()
+        .map(Respondent::summary)
+        .filter(ShardReplicaSummary::getOutdated)
+        .map(summary -> summary.getBroker().toBuilder().clearIncarnation().build())
+        .toList();
+  }
+
   Optional<Respondent> findRespondent(Predicate<ShardReplicaSummary> filter) {
     return respondents.stream().filter(respondent -> filter.test(respondent.summary())).findFirst();
   }

@@ -275,8 +275,16 @@ public final class SimulatedDisk implements Disk {
 
   /** Rolls all files back. Call it while the machine runs no process. */
   public void restoreSnapshot(Snapshot snapshot) {
-    tree =
-        snapshot.tree.createSyncedCopy(restoresOrigins ? Inode::getNumber : _ -> nextInodeNumber++);
+    replaceTree(snapshot, restoresOrigins);
+  }
+
+  /** As {@link #restoreSnapshot}, for the files themselves and not a copy of them. */
+  public void mountSnapshot(Snapshot snapshot) {
+    replaceTree(snapshot, /* keepsOrigins= */ true);
+  }
+
+  private void replaceTree(Snapshot snapshot, boolean keepsOrigins) {
+    tree = snapshot.tree.createSyncedCopy(keepsOrigins ? Inode::getNumber : _ -> nextInodeNumber++);
     totalBytes = Math.max(totalBytes, getUsedBytes() + restoredFreeBytes);
   }
 

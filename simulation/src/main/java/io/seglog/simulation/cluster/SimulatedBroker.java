@@ -173,7 +173,7 @@ public final class SimulatedBroker {
     return () -> {
       unmounted = !cluster.getBrokers().contains(this);
       machine.killProcess();
-      machine.getDisk().restoreSnapshot(volume);
+      machine.getDisk().mountSnapshot(volume);
       diskCorrupted = volumeCorrupted;
     };
   }

@@ -101,6 +101,10 @@ public final class StoreRecovery {
     new CopyDetector(directory).markAsCopy();
   }
 
+  public static boolean isCopy(StoreDirectory directory) throws IOException {
+    return directory.disk().exists(directory.path()) && new CopyDetector(directory).isCopy();
+  }
+
   private CatalogFiles.Changes recoverFiles(
       StoreDirectory.Listing listing, CatalogFiles.Contents contents) throws IOException {
     detectCopy(listing, contents);

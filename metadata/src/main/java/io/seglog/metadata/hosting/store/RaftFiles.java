@@ -1,6 +1,7 @@
 package io.seglog.metadata.hosting.store;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.protocol.message.raft.JournalBatch;
 import io.seglog.protocol.message.raft.JournalRecord;
 import io.seglog.protocol.message.raft.RaftRecord;
@@ -72,8 +73,10 @@ final class RaftFiles {
     snapshots.forEach((shardId, snapshot) ->
         replays.putIfAbsent(shardId, new RecordReplay(snapshot.getLastIndex())));
     SortedMap<Integer, StoredState> states = new TreeMap<>();
+    CopyState copyState = CopyMarker.readState(disk);
     replays.forEach((shardId, replay) ->
-        states.put(shardId, replay.finishReplay(snapshotByShard.apply(shardId))));
+        states.put(
+            shardId, replay.finishReplay(snapshotByShard.apply(shardId)).withCopyState(copyState)));
     return states;
   }
 
