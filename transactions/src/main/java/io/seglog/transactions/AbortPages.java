@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.register.RegisterFunction;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.AbortPage;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RegisterKey;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdRecord;
-import io.seglog.runtime.Clock;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -27,13 +29,11 @@ final class AbortPages {
 
   private final RegisterClient registers;
   private final IdRegisters ids;
-  private final Clock clock;
   private final Set<String> pagingIds = new HashSet<>();
 
-  AbortPages(RegisterClient registers, IdRegisters ids, Clock clock) {
+  AbortPages(RegisterClient registers, IdRegisters ids) {
     this.registers = registers;
     this.ids = ids;
-    this.clock = clock;
   }
 
   /** Starts a move if the chosen {@code state} needs one. The next write repeats a failed move. */
@@ -72,6 +72,38 @@ final class AbortPages {
   /** Reports the outcome of a number below the {@code unpaged_number} of {@code state}. */
   void readOutcome(IdState state, long number, Consumer<Result<TransactionOutcome>> callback) {
     searchPages(state, state.record().getPageNumber(), number, callback);
+  }
+
+  /** Stores that each number below {@code endNumber} has aborted if its outcome is unknown. */
+  void writeOperatorAbort(long producerId, long endNumber, Consumer<Result<Empty>> callback) {
+    registers.updateValue(
+        createOperatorKey(producerId),
+        _ ->
+            new RegisterFunction.Change<>(
+                Optional.of(
+                    AbortPage.newBuilder()
+                        .setEndNumber(endNumber)
+                        .setWriteTimeMillis(registers.getLatestMillis())
+                        .build()
+                        .toByteString()),
+                Empty.getDefaultInstance()),
+        IdRegisters.TIMEOUT_NANOS,
+        callback);
+  }
+
+  /** Reports the outcome of a transaction that neither its id's register nor a page covers. */
+  void readOperatorAbort(
+      TransactionKey transaction, Consumer<Result<TransactionOutcome>> callback) {
+    registers.readValue(
+        createOperatorKey(transaction.getProducerId()),
+        IdRegisters.TIMEOUT_NANOS,
+        result ->
+            callback.accept(
+                result.map(value ->
+                    value.isPresent()
+                            && transaction.getNumber() < parsePage(value.get()).getEndNumber()
+                        ? TransactionOutcome.TRANSACTION_ABORTED
+                        : TransactionOutcome.TRANSACTION_UNKNOWN)));
   }
 
   static AbortPage parsePage(ByteString value) {
@@ -120,7 +152,7 @@ final class AbortPages {
             abort -> abort.getFirstNumber() >= oldEndNumber && abort.getFirstNumber() < endNumber)
         .forEach(page::addAborts);
     return page.setEndNumber(Math.max(oldEndNumber, endNumber))
-        .setWriteTimeMillis(clock.getEpochMillis())
+        .setWriteTimeMillis(registers.getLatestMillis())
         .build();
   }
 
@@ -136,6 +168,14 @@ final class AbortPages {
             .setUnpagedNumber(endNumber)
             .setPageNumber(pageNumber)
             .setPageAbortCount(abortCount));
+  }
+
+  private static RegisterKey createOperatorKey(long producerId) {
+    return RegisterKey.newBuilder()
+        .setNamespace(NAMESPACE)
+        .setHash(TransactionNumbers.getHash(producerId))
+        .setName("producer/" + producerId)
+        .build();
   }
 
   private static RegisterKey createKey(IdState state, long pageNumber) {

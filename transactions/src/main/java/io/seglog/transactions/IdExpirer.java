@@ -6,7 +6,6 @@ import io.seglog.metadata.register.RegisterFunction;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.RegisterKey;
 import io.seglog.protocol.message.TransactionalIdRecord;
-import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Settings;
 import java.util.concurrent.TimeUnit;
 
@@ -19,56 +18,55 @@ final class IdExpirer {
 
   private final RegisterClient registers;
   private final IdRegisters ids;
-  private final Clock clock;
   private final long retentionMillis;
 
-  IdExpirer(RegisterClient registers, IdRegisters ids, Clock clock, Settings settings) {
+  IdExpirer(RegisterClient registers, IdRegisters ids, Settings settings) {
     this.registers = registers;
     this.ids = ids;
-    this.clock = clock;
     retentionMillis =
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.ID_RETENTION));
   }
 
-  /** {@code value} may be outdated, so each update checks its condition again. */
-  void checkRegister(RegisterKey key, ByteString value) {
+  /**
+   * A {@link RegisterClient.SweepListener}. {@code value} may be outdated, so each update checks
+   * its condition again.
+   */
+  void checkRegister(RegisterKey key, ByteString value, long nowMillis) {
     if (key.getNamespace() != IdRegisters.NAMESPACE && key.getNamespace() != AbortPages.NAMESPACE) {
       return;
     }
-    if (isDeletable(key, value)) {
+    if (isDeletable(key, value, nowMillis)) {
       registers.updateValue(
           key,
           latest ->
               new RegisterFunction.Change<>(
-                  latest.filter(bytes -> !isDeletable(key, bytes)), Empty.getDefaultInstance()),
+                  latest.filter(bytes -> !isDeletable(key, bytes, nowMillis)),
+                  Empty.getDefaultInstance()),
           IdRegisters.TIMEOUT_NANOS,
           _ -> {});
     } else if (key.getNamespace() == IdRegisters.NAMESPACE
-        && isIdle(IdRegisters.parseState(key.getName(), value).record())) {
+        && isIdle(IdRegisters.parseState(key.getName(), value).record(), nowMillis)) {
       ids.changeState(
-          key.getName(), state -> isIdle(state.record()) ? state.expireId() : state, _ -> {});
+          key.getName(),
+          state -> isIdle(state.record(), nowMillis) ? state.expireId() : state,
+          _ -> {});
     }
   }
 
   /**
    * A version 2 transaction writes nothing when it begins, so its timeout extends the retention.
    */
-  private boolean isIdle(TransactionalIdRecord record) {
+  private boolean isIdle(TransactionalIdRecord record, long nowMillis) {
     return !record.getIsExpired()
-        && isOlder(record.getWriteTimeMillis(), retentionMillis + record.getTimeoutMillis());
+        && nowMillis - record.getWriteTimeMillis() > retentionMillis + record.getTimeoutMillis();
   }
 
-  private boolean isDeletable(RegisterKey key, ByteString value) {
+  private boolean isDeletable(RegisterKey key, ByteString value, long nowMillis) {
     if (key.getNamespace() == AbortPages.NAMESPACE) {
-      return isOlder(
-          AbortPages.parsePage(value).getWriteTimeMillis(),
-          retentionMillis + DELETION_DELAY_MILLIS);
+      return nowMillis - AbortPages.parsePage(value).getWriteTimeMillis()
+          > retentionMillis + DELETION_DELAY_MILLIS;
     }
     TransactionalIdRecord record = IdRegisters.parseState(key.getName(), value).record();
-    return record.getIsExpired() && isOlder(record.getWriteTimeMillis(), DELETION_DELAY_MILLIS);
-  }
-
-  private boolean isOlder(long timeMillis, long ageMillis) {
-    return clock.getEpochMillis() - timeMillis > ageMillis;
+    return record.getIsExpired() && nowMillis - record.getWriteTimeMillis() > DELETION_DELAY_MILLIS;
   }
 }

@@ -15,7 +15,6 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RegisterKey;
 import io.seglog.protocol.message.TransactionalIdRecord;
-import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.loop.FanOut;
@@ -43,7 +42,6 @@ final class IdRegisters {
   private record Decision<T>(Optional<IdState> state, Result<T> result) {}
 
   private final RegisterClient registers;
-  private final Clock clock;
   private final BiConsumer<IdState, Boolean> stateListener;
 
   /** A cached state may be outdated, but its decided numbers keep their outcomes. */
@@ -56,7 +54,6 @@ final class IdRegisters {
       BiConsumer<IdState, Boolean> stateListener) {
     this.registers = registers;
     this.stateListener = stateListener;
-    clock = environment.clock();
     statesByProducerId =
         new LruCache<>(
             environment,
@@ -238,7 +235,7 @@ final class IdRegisters {
         : new Decision<>(
             Optional.of(
                 next.withRecord(
-                    next.record().toBuilder().setWriteTimeMillis(clock.getEpochMillis()))),
+                    next.record().toBuilder().setWriteTimeMillis(registers.getLatestMillis()))),
             transition.result());
   }
 

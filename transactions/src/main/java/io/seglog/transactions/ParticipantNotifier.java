@@ -9,7 +9,6 @@ import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.ParticipantHints;
 import io.seglog.protocol.message.ParticipantOutcome;
-import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -22,7 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Sends outcomes to the ranges that have registered. A participant without a notice reads the
+ * Sends outcomes to the data loops that have registered. A participant without a notice reads the
  * register itself, so hints may be evicted and notices are not repeated.
  */
 final class ParticipantNotifier {
@@ -41,11 +40,11 @@ final class ParticipantNotifier {
 
   private record Loop(int brokerId, int loopIndex) {}
 
-  private record Hint(TransactionParticipant participant, Loop loop, long timeMillis) {}
+  private record Hint(TransactionParticipant participant, Loop loop) {}
 
   private final RpcNode rpc;
   private final Membership membership;
-  private final LruCache<Key, Map<RangeKey, Hint>> hintsByTransaction;
+  private final LruCache<Key, Map<Loop, Hint>> hintsByTransaction;
   private final Map<Loop, ApplyOutcomesRequest.Builder> requestsByLoop = new LinkedHashMap<>();
   private final CoalescedTask sendTask;
 
@@ -63,7 +62,7 @@ final class ParticipantNotifier {
     var loop = new Loop(request.getBrokerId(), request.getLoopIndex());
     for (TransactionParticipant participant : request.getParticipantsList()) {
       TransactionKey transaction = participant.getTransaction();
-      var hint = new Hint(participant, loop, rpc.getEnvironment().clock().getEpochMillis());
+      var hint = new Hint(participant, loop);
       ids.findCachedState(transaction.getProducerId())
           .flatMap(state -> state.findOutcome(transaction.getNumber()))
           .ifPresentOrElse(outcome -> addNotice(hint, outcome), () -> storeHint(hint));
@@ -76,7 +75,7 @@ final class ParticipantNotifier {
     long endNumber = state.getCurrentNumber();
     for (long number = endNumber - RECENT_NUMBER_COUNT; number < endNumber; number++) {
       var key = new Key(hash, number);
-      Map<RangeKey, Hint> hints = hintsByTransaction.findValue(key);
+      Map<Loop, Hint> hints = hintsByTransaction.findValue(key);
       if (hints != null) {
         state
             .findOutcome(number)
@@ -90,26 +89,24 @@ final class ParticipantNotifier {
 
   ParticipantHints listHints(TransactionKey transaction) {
     var response = ParticipantHints.newBuilder();
-    Map<RangeKey, Hint> hints = hintsByTransaction.findValue(new Key(transaction));
+    Map<Loop, Hint> hints = hintsByTransaction.findValue(new Key(transaction));
     if (hints != null) {
-      response.setStartTimeMillis(
-          hints.values().stream().mapToLong(Hint::timeMillis).min().orElse(0));
-      hints.forEach((range, hint) ->
-          response.addHintsBuilder().setRange(range).setBrokerId(hint.loop().brokerId()));
+      hints.forEach((loop, hint) ->
+          response
+              .addHintsBuilder()
+              .setRange(hint.participant().getRange())
+              .setBrokerId(loop.brokerId()));
     }
     return response.build();
   }
 
   private void storeHint(Hint hint) {
     var key = new Key(hint.participant().getTransaction());
-    Map<RangeKey, Hint> hints =
+    Map<Loop, Hint> hints =
         requireNonNullElseGet(hintsByTransaction.findValue(key), LinkedHashMap::new);
     // The cache measures a value when it is removed, so that must precede the change.
     hintsByTransaction.removeValue(key);
-    hints.merge(
-        hint.participant().getRange(),
-        hint,
-        (first, last) -> new Hint(last.participant(), last.loop(), first.timeMillis()));
+    hints.put(hint.loop(), hint);
     hintsByTransaction.putValue(key, hints);
   }
 

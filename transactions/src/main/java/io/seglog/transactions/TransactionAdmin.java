@@ -12,7 +12,6 @@ import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTransactionsRequest;
-import io.seglog.protocol.message.ParticipantHints;
 import io.seglog.protocol.message.RangeProducer;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -26,9 +25,6 @@ import java.util.function.Consumer;
 
 /** Describes and aborts transactions, and serves {@link TransactionMethods} to native clients. */
 public final class TransactionAdmin {
-  /** The state of an id, and the ranges that its coordinator knows to be in its transaction. */
-  public record Description(TransactionalIdDescription id, ParticipantHints participants) {}
-
   private final RpcNode rpc;
   private final Membership membership;
   private final TransactionCoordinator coordinator;
@@ -45,7 +41,7 @@ public final class TransactionAdmin {
         call -> lister.listTransactions(call.getRequest(), call::sendResponse));
     rpc.registerMethod(
         TransactionMethods.DESCRIBE_ID,
-        call -> describeWithRanges(call.getRequest().getTransactionalId(), call::sendResult));
+        call -> describeId(call.getRequest().getTransactionalId(), call::sendResult));
     // A late copy would fence a producer that the operator has not seen.
     rpc.registerMethod(
         TransactionMethods.ABORT_TRANSACTION,
@@ -56,25 +52,8 @@ public final class TransactionAdmin {
     return lister;
   }
 
-  /** An absent or expired id fails with {@code UNKNOWN_TRANSACTIONAL_ID}. */
-  public void describeId(String transactionalId, Consumer<Result<Description>> callback) {
-    readLiveState(
-        transactionalId,
-        Result.forwardFailure(
-            callback,
-            state ->
-                coordinator.fetchHints(
-                    TransactionalProducer.ofNumber(transactionalId, state.getCurrentNumber())
-                        .createKey(state.getCurrentNumber()),
-                    result ->
-                        callback.accept(
-                            result.map(hints ->
-                                new Description(
-                                    describeState(state, hints.getHintsCount() > 0).build(),
-                                    hints))))));
-  }
-
-  private void describeWithRanges(
+  /** Asks every broker. An absent or expired id fails with {@code UNKNOWN_TRANSACTIONAL_ID}. */
+  public void describeId(
       String transactionalId, Consumer<Result<TransactionalIdDescription>> callback) {
     readLiveState(
         transactionalId,
@@ -176,8 +155,14 @@ public final class TransactionAdmin {
                   .formatted(producerId)));
       return;
     }
-    FanOut.<RangeProducer, Empty>collectResults(
-        ranges, this::sendAbort, result -> callback.accept(result.flatMap(_ -> Result.DONE)));
+    // A range that misses its notice finds the stored abort by its next read.
+    coordinator.abortUnknownOutcomes(
+        producerId,
+        Result.forwardFailure(
+            callback,
+            _ ->
+                FanOut.<RangeProducer, Result<Empty>>collectValues(
+                    ranges, this::sendAbort, _ -> callback.accept(Result.DONE))));
   }
 
   private void sendAbort(RangeProducer range, Consumer<Result<Empty>> callback) {

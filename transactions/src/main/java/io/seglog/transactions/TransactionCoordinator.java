@@ -59,11 +59,10 @@ public final class TransactionCoordinator {
     selector = new CoordinatorSelector(membership, environment.clock());
     notifier = new ParticipantNotifier(rpc, membership);
     ids = new IdRegisters(environment, registers, this::publishState);
-    pages = new AbortPages(registers, ids, environment.clock());
+    pages = new AbortPages(registers, ids);
     maxTimeoutMillis =
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.MAX_TIMEOUT));
-    registers.addSweepListener(
-        new IdExpirer(registers, ids, environment.clock(), settings)::checkRegister);
+    registers.addSweepListener(new IdExpirer(registers, ids, settings)::checkRegister);
     commitCount =
         environment
             .metrics()
@@ -254,7 +253,7 @@ public final class TransactionCoordinator {
     if (issuer.isFailure() && !issuer.hasErrorCode(ErrorCode.UNKNOWN_TRANSACTIONAL_ID)) {
       callback.accept(Result.ofFailure(issuer.getFailure()));
     } else if (issuer.isFailure() || !issuer.getValue().hasIssued(transaction.getProducerId())) {
-      callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_UNKNOWN));
+      pages.readOperatorAbort(transaction, callback);
     } else if (number == issuer.getValue().getCurrentNumber()) {
       callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_OPEN));
     } else if (number > issuer.getValue().getCurrentNumber()) {
@@ -265,8 +264,36 @@ public final class TransactionCoordinator {
           .findOutcome(number)
           .ifPresentOrElse(
               outcome -> callback.accept(Result.ofValue(outcome)),
-              () -> pages.readOutcome(issuer.getValue(), number, callback));
+              () ->
+                  pages.readOutcome(
+                      issuer.getValue(),
+                      number,
+                      Result.forwardFailure(
+                          callback,
+                          outcome -> {
+                            if (outcome == TransactionOutcome.TRANSACTION_UNKNOWN) {
+                              pages.readOperatorAbort(transaction, callback);
+                            } else {
+                              callback.accept(Result.ofValue(outcome));
+                            }
+                          })));
     }
+  }
+
+  /** Stores that the transactions of {@code producerId} whose outcomes are lost have aborted. */
+  void abortUnknownOutcomes(long producerId, Consumer<Result<Empty>> callback) {
+    ids.readIssuer(
+        producerId,
+        issuer -> {
+          if (issuer.isSuccess()) {
+            pages.writeOperatorAbort(
+                producerId, issuer.getValue().record().getUnpagedNumber(), callback);
+          } else if (issuer.hasErrorCode(ErrorCode.UNKNOWN_TRANSACTIONAL_ID)) {
+            pages.writeOperatorAbort(producerId, Long.MAX_VALUE, callback);
+          } else {
+            callback.accept(Result.ofFailure(issuer.getFailure()));
+          }
+        });
   }
 
   /** Reports the hints that the preferred coordinator has for {@code transaction}. */

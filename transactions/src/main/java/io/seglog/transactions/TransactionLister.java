@@ -9,7 +9,6 @@ import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
-import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
@@ -191,6 +190,10 @@ public final class TransactionLister {
   private void listLocalTransactions(
       ListTransactionsRequest request, Consumer<Result<List<OpenTransaction>>> callback) {
     BrokerInfo broker = membership.getLocalMember().info();
+    ListProducersRequest.Builder selection = ListProducersRequest.newBuilder();
+    if (!request.getTransactionalId().isEmpty()) {
+      selection.setIdHash(TopicNames.hashName(request.getTransactionalId()));
+    }
     localListings.submitTask(
         done ->
             FanOut.<Integer, ListProducersResponse>collectResults(
@@ -199,7 +202,7 @@ public final class TransactionLister {
                     rpc.call(
                         Endpoint.ofDataLoop(broker, loopIndex),
                         ParticipantMethods.LIST_PRODUCERS,
-                        ListProducersRequest.getDefaultInstance(),
+                        selection.build(),
                         CoordinatorMethods.TIMEOUT_NANOS,
                         loopDone),
                 Result.forwardFailure(
@@ -213,14 +216,10 @@ public final class TransactionLister {
       String selectedId,
       List<ListProducersResponse> responses,
       Consumer<Result<List<OpenTransaction>>> callback) {
-    int selectedHash = TopicNames.hashName(selectedId);
     List<OpenTransaction> transactions =
         mergeTransactions(
             responses.stream()
                 .flatMap(response -> response.getProducersList().stream())
-                .filter(producer ->
-                    selectedId.isEmpty()
-                        || TransactionNumbers.getHash(producer.getProducerId()) == selectedHash)
                 .map(this::createTransaction));
     var limiter = new ConcurrencyLimiter(coordinator.getEventLoop(), MAX_CONCURRENT_CALL_COUNT);
     FanOut.<OpenTransaction, OpenTransaction>collectResults(

@@ -18,14 +18,14 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.OpenTransaction;
-import io.seglog.protocol.message.ParticipantHints;
+import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdDescription;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.security.TopicAuthorizer;
 import io.seglog.security.policy.Permission;
 import io.seglog.security.policy.ResourceKind;
-import io.seglog.transactions.TransactionAdmin;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -133,7 +133,7 @@ public record TransactionQueryHandler(
       callback.accept(state.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
       return;
     }
-    context.<Result<TransactionAdmin.Description>>callControlLoop(
+    context.<Result<TransactionalIdDescription>>callControlLoop(
         done -> context.broker().transactionAdmin().describeId(id, done),
         result -> {
           if (result.isFailure()) {
@@ -144,13 +144,25 @@ public record TransactionQueryHandler(
             callback.accept(state.setErrorCode(error.code()));
             return;
           }
-          TransactionalIdDescription description = result.getValue().id();
-          ParticipantHints participants = result.getValue().participants();
+          TransactionalIdDescription description = result.getValue();
+          if (description.getOpenTransactions().getProblemsCount() > 0) {
+            callback.accept(state.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+            return;
+          }
+          List<RangeProducer> participants =
+              description.getOpenTransactions().getTransactionsList().stream()
+                  .filter(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN)
+                  .flatMap(open -> open.getRangesList().stream())
+                  .toList();
+          long nowMillis = context.getEnvironment().clock().getEpochMillis();
           state
               .setTransactionState(description.getState())
               .setTransactionTimeoutMs(description.getTimeoutMillis())
               .setTransactionStartTimeMs(
-                  participants.getHintsCount() > 0 ? participants.getStartTimeMillis() : -1)
+                  participants.stream()
+                      .mapToLong(range -> nowMillis - range.getOpenTransaction().getAgeMillis())
+                      .min()
+                      .orElse(-1))
               .setProducerId(description.getProducerId())
               .setProducerEpoch((short) description.getProducerEpoch());
           addTopics(call, participants, state, callback);
@@ -160,14 +172,14 @@ public record TransactionQueryHandler(
   /** Omits the topics that are deleted, or that the client may not describe. */
   private void addTopics(
       KafkaCall<?> call,
-      ParticipantHints participants,
+      List<RangeProducer> participants,
       TransactionState state,
       Consumer<TransactionState> callback) {
     TopicDirectory visibleTopics =
         directory.restrictAccess(call.getConnection(), Permission.DESCRIBE);
     var indexesByTopic = new LinkedHashMap<TopicId, List<Integer>>();
-    for (ParticipantHints.Hint hint : participants.getHintsList()) {
-      RangeId rangeId = RangeId.fromKey(hint.getRange());
+    for (RangeProducer participant : participants) {
+      RangeId rangeId = RangeId.fromKey(participant.getRange());
       indexesByTopic
           .computeIfAbsent(rangeId.getTopicId(), _ -> new ArrayList<>())
           .add(rangeId.index());
@@ -184,7 +196,8 @@ public record TransactionQueryHandler(
                         .add(
                             new DescribeTransactionsResponseData.TopicData()
                                 .setTopic(result.getValue().getName())
-                                .setPartitions(entry.getValue()));
+                                .setPartitions(
+                                    entry.getValue().stream().distinct().sorted().toList()));
                   }
                   boolean isUnknown =
                       result.isFailure() && Failures.isRetryable(result.getFailure());

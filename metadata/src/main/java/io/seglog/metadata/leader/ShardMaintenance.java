@@ -79,7 +79,15 @@ final class ShardMaintenance implements ShardListener {
                 shard.getShardId(),
                 FoundingTerms.getFoundingTerm(shard.getTerm()),
                 state.getRegisters(),
-                proposer::proposeRegisterOperation));
+                proposer::proposeRegisterOperation,
+                callback ->
+                    proposer
+                        .getClock()
+                        .takeSample(sample -> {
+                          if (sample != null) {
+                            callback.accept(sample.getEarliestMillis());
+                          }
+                        })));
     for (Topic topic : state.getTopics().listTopics()) {
       retention.scheduleTopic(topic.getId(), state.computeExpiryMillis(topic));
       if (topic.isDeleting()) {

@@ -27,7 +27,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The steps of the protocol. Each is one attempt, and keeps no state about its key. */
-record Proposer(Environment environment, MetadataService metadata, BallotGenerator ballots) {
+record Proposer(
+    Environment environment,
+    MetadataService metadata,
+    BallotGenerator ballots,
+    AcceptorClock clock) {
   /** The router resends an operation during this time, so it covers the election of a leader. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -144,7 +148,11 @@ record Proposer(Environment environment, MetadataService metadata, BallotGenerat
         CALL_TIMEOUT_NANOS,
         result -> {
           if (result.isSuccess()) {
-            ballots.observeBallot(result.getValue().getRegister().getPromise());
+            RegisterReply reply = result.getValue().getRegister();
+            ballots.observeBallot(reply.getPromise());
+            if (reply.hasTimeMillis()) {
+              clock.observeTime(reply.getTimeMillis());
+            }
           }
           callback.accept(result.map(OperationResult::getRegister));
         });

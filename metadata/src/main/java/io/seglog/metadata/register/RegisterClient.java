@@ -38,6 +38,12 @@ public final class RegisterClient {
   /** The account of values without a quota. */
   public static final String NO_ACCOUNT = "";
 
+  /** See {@link #addSweepListener}. */
+  public interface SweepListener {
+    /** {@code earliestMillis} has passed, by the clocks of a majority of the shard's voters. */
+    void onValueSwept(RegisterKey key, ByteString value, long earliestMillis);
+  }
+
   private static final int MAX_PENDING_COUNT = 16_384;
 
   private final Environment environment;
@@ -45,7 +51,7 @@ public final class RegisterClient {
   private final AcceptorMap acceptorMap;
   private final ValueCache cache = new ValueCache();
   private final Map<RegisterKey, UpdateQueue> queuesByKey = new TreeMap<>(Registers.KEY_ORDER);
-  private final List<BiConsumer<RegisterKey, ByteString>> sweepListeners = new ArrayList<>();
+  private final List<SweepListener> sweepListeners = new ArrayList<>();
   private int pendingCount;
 
   /**
@@ -63,7 +69,8 @@ public final class RegisterClient {
         new Proposer(
             environment,
             metadata,
-            new BallotGenerator(environment.clock(), incarnation, loopIndex));
+            new BallotGenerator(environment.clock(), incarnation, loopIndex),
+            new AcceptorClock(environment.clock()));
     acceptorMap = new AcceptorMap(shards);
   }
 
@@ -152,15 +159,23 @@ public final class RegisterClient {
   }
 
   /**
+   * Returns a time for a value that expires. Within a {@link RegisterFunction}, it is not in the
+   * past even if the local clock is behind.
+   */
+  public long getLatestMillis() {
+    return proposer.clock().getLatestMillis();
+  }
+
+  /**
    * Passes each value to {@code listener} every few minutes, on the broker that leads its first
    * acceptor. The value may be outdated or never chosen, so it only tells which keys to update.
    */
-  public void addSweepListener(BiConsumer<RegisterKey, ByteString> listener) {
+  public void addSweepListener(SweepListener listener) {
     sweepListeners.add(listener);
   }
 
-  void reportSweptValue(RegisterKey key, ByteString value) {
-    sweepListeners.forEach(listener -> listener.accept(key, value));
+  void reportSweptValue(RegisterKey key, ByteString value, long earliestMillis) {
+    sweepListeners.forEach(listener -> listener.onValueSwept(key, value, earliestMillis));
   }
 
   Proposer getProposer() {

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.RegisterReply;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,12 +29,15 @@ public final class RegisterMaintenance {
    * The shard that the local broker leads.
    *
    * @param log proposes an operation to this replica's log, never to another generation's
+   * @param clockSampler reports a time that has passed by the clocks of a majority of the voters,
+   *     unless the term ends first
    */
   public record LocalShard(
       int shardId,
       long foundingTerm,
       RegisterTable table,
-      BiConsumer<RegisterOperation, Consumer<Result<RegisterReply>>> log) {}
+      BiConsumer<RegisterOperation, Consumer<Result<RegisterReply>>> log,
+      Consumer<LongConsumer> clockSampler) {}
 
   private final class Rebuild {
     final Acceptors acceptors;

@@ -14,6 +14,7 @@ final class RegisterSweeper {
   private final RegisterMaintenance.LocalShard shard;
   private RegisterKey nextKey = RegisterKey.getDefaultInstance();
   private int remainingPauseTickCount = PAUSE_TICK_COUNT;
+  private boolean isSampling;
 
   RegisterSweeper(RegisterClient client, RegisterMaintenance.LocalShard shard) {
     this.client = client;
@@ -21,22 +22,33 @@ final class RegisterSweeper {
   }
 
   void runTick() {
+    if (isSampling) {
+      return;
+    }
     if (remainingPauseTickCount > 0) {
       remainingPauseTickCount--;
       return;
     }
     List<RegisterEntry> entries =
         shard.table().listEntries(shard.shardId(), nextKey, ENTRIES_PER_TICK);
-    for (RegisterEntry entry : entries) {
-      if (entry.getAccepted().hasData()) {
-        client.reportSweptValue(entry.getKey(), entry.getAccepted().getData());
-      }
+    if (!entries.isEmpty()) {
+      isSampling = true;
+      shard.clockSampler().accept(earliestMillis -> reportValues(entries, earliestMillis));
     }
     if (entries.size() < ENTRIES_PER_TICK) {
       nextKey = RegisterKey.getDefaultInstance();
       remainingPauseTickCount = PAUSE_TICK_COUNT;
     } else {
       nextKey = Registers.computeSuccessor(entries.getLast().getKey());
+    }
+  }
+
+  private void reportValues(List<RegisterEntry> entries, long earliestMillis) {
+    isSampling = false;
+    for (RegisterEntry entry : entries) {
+      if (entry.getAccepted().hasData()) {
+        client.reportSweptValue(entry.getKey(), entry.getAccepted().getData(), earliestMillis);
+      }
     }
   }
 }

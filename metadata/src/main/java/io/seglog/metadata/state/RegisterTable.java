@@ -114,10 +114,13 @@ public final class RegisterTable {
         .build();
   }
 
-  Result<Reply> applyCommand(Command command) {
+  Result<Reply> applyCommand(Command command, long timeMillis) {
     RegisterReply reply =
         executeOperation(command.getOperation().getRegister(), command.getRegisterLimits());
-    return Result.ofValue(() -> OperationResult.newBuilder().setRegister(reply).build());
+    return Result.ofValue(() ->
+        OperationResult.newBuilder()
+            .setRegister(reply.toBuilder().setTimeMillis(timeMillis))
+            .build());
   }
 
   /** Writes nothing if the shard has never been an acceptor. */

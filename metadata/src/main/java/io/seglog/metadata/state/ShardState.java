@@ -438,7 +438,7 @@ public final class ShardState {
         offsets.getMarkers().removeGroup(operation.getDeleteResetMarkers().getGroup());
         yield Reply.EMPTY;
       }
-      case REGISTER -> registers.applyCommand(command);
+      case REGISTER -> registers.applyCommand(command, context.timeMillis());
       case DELETE_GROUP_OFFSETS -> offsets.deleteOffsets(operation.getDeleteGroupOffsets());
       default ->
           throw new MalformedDataException("kind=" + operation.getKindCase() + " is not a write");

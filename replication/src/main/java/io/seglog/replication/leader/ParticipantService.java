@@ -9,6 +9,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
@@ -18,17 +19,23 @@ import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.ParticipantOutcome;
 import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionParticipant;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.ProducerListings;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
+import io.seglog.replication.producer.Transaction;
+import io.seglog.runtime.limits.ConcurrencyLimiter;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -47,16 +54,36 @@ public final class ParticipantService {
   /** Bounds the heap of the batches that await a register, whose bytes may be few. */
   private static final int MAX_NUMBER_READ_COUNT = 4096;
 
+  /** Leaves most of the broker's pending register operations to the requests of producers. */
+  private static final int MAX_OUTCOME_READ_COUNT = 1024;
+
+  /** A broker at {@code state.bytes} still admits this many open pairs per loop. */
+  private static final int RESERVED_OPEN_COUNT = 4096;
+
+  private static final int FULL_RETRY_DELAY_MILLIS = 1000;
+
+  /**
+   * Covers an {@link OpenTransaction} with its nodes, and either its entry in {@link BegunNumbers}
+   * or its table entry in an idle range, which no producer state counts.
+   */
+  private static final int OPEN_TRANSACTION_BYTES = 320;
+
+  private static final int WATCH_BYTES = 512;
+
   private final LeaderContext context;
+  private final Map<TransactionKey, OutcomeWatch> watchesByKey = new LinkedHashMap<>();
+  private final ConcurrencyLimiter outcomeReads;
   private final Set<RangeParticipant> activeParticipants = new LinkedHashSet<>();
   private @Nullable TransactionResolver resolver;
   private int numberReadCount;
   private volatile long openCount;
+  private volatile long watchCount;
   private volatile long oldCount;
   private volatile long unknownCount;
 
   ParticipantService(LeaderContext context) {
     this.context = context;
+    outcomeReads = new ConcurrencyLimiter(context.peers().getEventLoop(), MAX_OUTCOME_READ_COUNT);
   }
 
   public void startService(TransactionResolver loopResolver) {
@@ -78,6 +105,13 @@ public final class ParticipantService {
         "replication_unknown_transactions",
         "Open transactions whose outcome is lost, and that only an operator can end.",
         () -> unknownCount);
+    context
+        .getLoop()
+        .environment()
+        .memory()
+        .addSource(
+            MemoryKind.OPEN_TRANSACTIONS,
+            () -> openCount * OPEN_TRANSACTION_BYTES + watchCount * WATCH_BYTES);
     context.peers().ticker().addTask(this::onTick);
   }
 
@@ -109,35 +143,76 @@ public final class ParticipantService {
     activeParticipants.add(participant);
   }
 
+  /** Returns why no range may open another transaction, or null. Ending one needs no memory. */
+  @Nullable Failure checkOpenLimit() {
+    if (openCount < RESERVED_OPEN_COUNT || !context.getLoop().membership().isMemoryExhausted()) {
+      return null;
+    }
+    context.getLoop().environment().memory().recordRefusal(MemoryKind.LED_PRODUCERS);
+    return Failures.createOverloaded(
+        "the leader has reached state.bytes with %d pairs of range and open transaction"
+            .formatted(openCount),
+        FULL_RETRY_DELAY_MILLIS);
+  }
+
+  OutcomeWatch addToWatch(Transaction transaction, RangeParticipant participant) {
+    OutcomeWatch watch =
+        watchesByKey.computeIfAbsent(
+            TransactionKey.newBuilder()
+                .setProducerId(transaction.getProducerId())
+                .setNumber(transaction.getNumber())
+                .build(),
+            key -> new OutcomeWatch(context, this, key, transaction));
+    watch.addParticipant(participant, transaction);
+    return watch;
+  }
+
+  void removeFromWatch(OutcomeWatch watch, RangeParticipant participant) {
+    watch.removeParticipant(participant);
+    if (watch.getParticipantCount() == 0) {
+      watchesByKey.remove(watch.getKey(), watch);
+    }
+  }
+
+  /** As {@link TransactionResolver#resolveOutcome}, but the read may first wait for others. */
+  void readOutcome(
+      TransactionKey key, long ageMillis, Consumer<Result<TransactionOutcome>> callback) {
+    outcomeReads.<Result<TransactionOutcome>>startOrQueueTask(
+        done -> getResolver().resolveOutcome(key, ageMillis, done), callback);
+  }
+
   private boolean onTick() {
     if (context.getTick() % WORK_INTERVAL_TICKS == 0) {
-      activeParticipants.removeIf(participant -> !participant.isActive());
-      List.copyOf(activeParticipants).forEach(RangeParticipant::runPeriodicWork);
-      int nowSeconds = context.getSeconds();
+      for (RangeParticipant participant : List.copyOf(activeParticipants)) {
+        if (participant.isActive()) {
+          participant.runPeriodicWork();
+        } else {
+          participant.removeAllTransactions();
+          activeParticipants.remove(participant);
+        }
+      }
+      watchesByKey.values().forEach(OutcomeWatch::readOutcomeIfDue);
+      watchCount = watchesByKey.size();
       openCount = countTransactions(_ -> true);
-      oldCount =
-          countTransactions(
-              open -> open.getTransaction().getAgeMillis(nowSeconds) >= OLD_TRANSACTION_MILLIS);
+      oldCount = countTransactions(watch -> watch.getAgeMillis() >= OLD_TRANSACTION_MILLIS);
       unknownCount =
-          countTransactions(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_UNKNOWN);
+          countTransactions(watch -> watch.getOutcome() == TransactionOutcome.TRANSACTION_UNKNOWN);
     }
     return !activeParticipants.isEmpty();
   }
 
-  private long countTransactions(Predicate<OpenTransaction> filter) {
-    return activeParticipants.stream()
-        .flatMap(participant -> participant.getOpenTransactions().stream())
+  private long countTransactions(Predicate<OutcomeWatch> filter) {
+    return watchesByKey.values().stream()
         .filter(filter)
-        .count();
+        .mapToLong(OutcomeWatch::getParticipantCount)
+        .sum();
   }
 
   private void applyOutcomes(ApplyOutcomesRequest request) {
     for (ParticipantOutcome outcome : request.getOutcomesList()) {
-      RangeLeaderStateMachine range =
-          context.table().findRange(RangeId.fromKey(outcome.getParticipant().getRange()));
-      RangeParticipant participant = range == null ? null : range.getParticipant();
-      if (participant != null) {
-        participant.applyOutcome(outcome.getParticipant().getTransaction(), outcome.getOutcome());
+      OutcomeWatch watch = watchesByKey.get(outcome.getParticipant().getTransaction());
+      if (watch != null) {
+        watch.applyOutcome(outcome.getOutcome());
       }
     }
   }
@@ -164,7 +239,7 @@ public final class ParticipantService {
 
   private void listProducers(RpcCall<ListProducersRequest, ListProducersResponse> call) {
     if (!call.getRequest().hasRange()) {
-      call.sendResult(listOpenTransactions());
+      call.sendResult(listOpenTransactions(call.getRequest()));
       return;
     }
     RangeId rangeId = RangeId.fromKey(call.getRequest().getRange());
@@ -199,12 +274,16 @@ public final class ParticipantService {
             .map(producer -> addRange(producer, range)));
   }
 
-  private Result<ListProducersResponse> listOpenTransactions() {
+  private Result<ListProducersResponse> listOpenTransactions(ListProducersRequest request) {
     return createListing(
         activeParticipants.stream()
             .filter(RangeParticipant::isActive)
             .flatMap(participant ->
                 participant.getOpenTransactions().stream()
+                    .filter(open ->
+                        !request.hasIdHash()
+                            || TransactionNumbers.getHash(open.getTransaction().getProducerId())
+                                == request.getIdHash())
                     .map(open ->
                         addRange(
                             ProducerListings.describeTransaction(

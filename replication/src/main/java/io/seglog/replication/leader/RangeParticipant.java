@@ -59,6 +59,7 @@ final class RangeParticipant {
 
   private final LeaderContext context;
   private final RangeLeaderStateMachine range;
+  private final ParticipantService service;
 
   /** Has the open transactions of {@code table}, ordered by first offset. */
   private Map<Long, OpenTransaction> openByProducer = new LinkedHashMap<>();
@@ -71,10 +72,14 @@ final class RangeParticipant {
   private int expiryCheckSeconds = -1;
   private boolean hasExpiredEntry;
 
+  /** Spares the periodic work a pass over transactions that only await their outcomes. */
+  private boolean mayHaveDecidedTransaction;
+
   RangeParticipant(LeaderContext context, RangeLeaderStateMachine range) {
     this.context = context;
     this.range = range;
-    begunNumbers = new BegunNumbers(context.table().getParticipants()::readBegunNumber);
+    service = context.table().getParticipants();
+    begunNumbers = new BegunNumbers(service::readBegunNumber);
   }
 
   RangeLeaderStateMachine getRange() {
@@ -106,12 +111,20 @@ final class RangeParticipant {
     for (Transaction transaction : table.listOpenTransactions()) {
       OpenTransaction known = previous.get(transaction.getProducerId());
       if (known != null && known.getTransaction().getNumber() == transaction.getNumber()) {
+        previous.remove(transaction.getProducerId());
         known.setTransaction(transaction);
         openByProducer.put(transaction.getProducerId(), known);
       } else {
-        trackTransaction(transaction).scheduleRead();
+        trackTransaction(transaction).getWatch().scheduleRead();
       }
     }
+    previous.values().forEach(open -> service.removeFromWatch(open.getWatch(), this));
+  }
+
+  /** Stops to watch the transactions of a range that this loop no longer leads. */
+  void removeAllTransactions() {
+    openByProducer.values().forEach(open -> service.removeFromWatch(open.getWatch(), this));
+    openByProducer.clear();
   }
 
   /** As {@link ActiveSegment#tryAppend}. */
@@ -133,7 +146,7 @@ final class RangeParticipant {
       queue.addAppend(batch, options, listener, tag);
       return true;
     }
-    Failure refusal = context.table().getParticipants().checkReadLimit();
+    Failure refusal = service.checkReadLimit();
     if (refusal != null) {
       listener.onAppendFailed(tag, refusal);
       return true;
@@ -142,7 +155,7 @@ final class RangeParticipant {
     queue.addAppend(batch, options, listener, tag);
     if (queue.hasAppends()) {
       waitingByProducer.put(producerId, queue);
-      context.table().getParticipants().addParticipant(this);
+      service.addParticipant(this);
       requestReads(batch, options);
     }
     return true;
@@ -152,22 +165,18 @@ final class RangeParticipant {
     begunNumbers.raiseNumber(key, producerEpoch);
   }
 
-  /** Ignores a transaction that is not open in the range. */
-  void applyOutcome(TransactionKey key, TransactionOutcome outcome) {
-    OpenTransaction open = openByProducer.get(key.getProducerId());
-    if (open != null && open.getTransaction().getNumber() == key.getNumber()) {
-      open.applyOutcome(outcome);
-    }
-  }
-
   /** Appends the markers and batches that have waited for a segment. */
   void continueAll() {
     List.copyOf(openByProducer.keySet()).forEach(this::continueProducer);
     List.copyOf(waitingByProducer.keySet()).forEach(this::continueProducer);
+    mayHaveDecidedTransaction =
+        openByProducer.values().stream().anyMatch(OpenTransaction::isDecided);
   }
 
   void runPeriodicWork() {
-    List.copyOf(openByProducer.values()).forEach(OpenTransaction::readOutcomeIfDue);
+    if (waitingByProducer.isEmpty() && !mayHaveDecidedTransaction) {
+      return;
+    }
     new TreeMap<>(waitingByProducer)
         .forEach((producerId, queue) -> {
           if (queue.isExpired(/* awaitsShard= */ false)) {
@@ -202,7 +211,7 @@ final class RangeParticipant {
             range, context.peers().getEventLoop(), RESOLVE_TIMEOUT_NANOS, callback);
     FanOut.<OpenTransaction, Boolean>collectValues(
         openByProducer.values().stream().limit(MAX_RESOLVED_COUNT).toList(),
-        (open, done) -> open.readOutcome(() -> done.accept(true)),
+        (open, done) -> open.getWatch().readOutcome(() -> done.accept(true)),
         _ ->
             wait.awaitOffset(
                 openByProducer.values().stream()
@@ -213,11 +222,7 @@ final class RangeParticipant {
 
   /** See {@link LeaderRange#abortTransaction}. */
   void abortTransaction(TransactionKey key, Consumer<Result<TransactionOutcome>> callback) {
-    context
-        .table()
-        .getParticipants()
-        .getResolver()
-        .resolveOutcome(key, /* ageMillis= */ Long.MAX_VALUE, callback);
+    service.getResolver().resolveOutcome(key, /* ageMillis= */ Long.MAX_VALUE, callback);
   }
 
   /** Returns whether {@code batch} awaits neither a read of the register nor a marker. */
@@ -236,7 +241,7 @@ final class RangeParticipant {
     if (begun == null) {
       begunNumbers.readNumber(sender, () -> continueProducer(sender.producerId()));
     } else {
-      requireNonNull(findEarlierTransaction(batch, begun)).scheduleRead();
+      requireNonNull(findEarlierTransaction(batch, begun)).getWatch().scheduleRead();
     }
   }
 
@@ -365,6 +370,9 @@ final class RangeParticipant {
                       TransactionTable.MAX_ENTRY_COUNT, Range.MIN_PRODUCER_RETENTION_SECONDS),
               FULL_TABLE_RETRY_DELAY_MILLIS);
     }
+    if (refusal == null && open == null) {
+      refusal = service.checkOpenLimit();
+    }
     if (refusal != null) {
       listener.onAppendFailed(tag, refusal);
       return true;
@@ -398,16 +406,15 @@ final class RangeParticipant {
   }
 
   private OpenTransaction trackTransaction(Transaction transaction) {
-    long producerId = transaction.getProducerId();
-    var open =
-        new OpenTransaction(
-            context, range.getRangeId(), transaction, () -> handleDecision(producerId));
-    openByProducer.put(producerId, open);
-    context.table().getParticipants().addParticipant(this);
+    var open = new OpenTransaction(transaction, service.addToWatch(transaction, this));
+    openByProducer.put(transaction.getProducerId(), open);
+    mayHaveDecidedTransaction |= open.isDecided();
+    service.addParticipant(this);
     return open;
   }
 
-  private void handleDecision(long producerId) {
+  void handleDecision(long producerId) {
+    mayHaveDecidedTransaction = true;
     continueProducer(producerId);
     // A version 1 producer keeps its producer id after its numbers have passed to the next one.
     Long sentId = waitingByProducer.lowerKey(producerId);
@@ -437,6 +444,7 @@ final class RangeParticipant {
         return;
       }
       openByProducer.remove(producerId);
+      service.removeFromWatch(open.getWatch(), this);
       begunNumbers.removeEndedEntry(open.getSentProducerId(), open.getTransaction().getNumber());
     }
     if (queue != null) {
@@ -479,7 +487,7 @@ final class RangeParticipant {
   private BatchView createMarker(OpenTransaction open) {
     Transaction transaction = open.getTransaction();
     ControlRecord.Type type =
-        open.getOutcome() == TransactionOutcome.TRANSACTION_COMMITTED
+        open.getWatch().getOutcome() == TransactionOutcome.TRANSACTION_COMMITTED
             ? ControlRecord.Type.COMMIT
             : ControlRecord.Type.ABORT;
     return new ControlRecord(type, transaction.getNumber())

@@ -47,6 +47,10 @@ public enum MemoryKind {
       "replication_producers",
       "Pairs of producer and active segment that this broker leads.",
       HeapEstimates.ENCODED_PRODUCER_BYTES),
+  OPEN_TRANSACTIONS(
+      STATE,
+      "replication_open_transaction_bytes",
+      "Estimated heap with which this broker awaits the outcomes of its ranges' transactions."),
   FOLLOWED_SEGMENTS(
       STATE,
       "replication_followed_segments",

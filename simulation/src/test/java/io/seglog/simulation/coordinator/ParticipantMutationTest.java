@@ -37,8 +37,8 @@ final class ParticipantMutationTest {
         createMutation(
             NUMBERS + "batchWaitsForMarkerWhoseNoticeIsLost",
             "leader/RangeParticipant",
-            "begun)).scheduleRead();",
-            "begun)).applyOutcome(TransactionOutcome.TRANSACTION_COMMITTED);"),
+            "begun)).getWatch().scheduleRead();",
+            "begun)).getWatch();"),
         createMutation(
             RULES + "refusesLateBatchOfCommittedTransaction",
             "leader/TransactionValidator",
@@ -51,12 +51,12 @@ final class ParticipantMutationTest {
             "latest.isOpen()"),
         createMutation(
             RULES + "ignoresLateOutcomeOfEarlierTransaction",
-            "leader/RangeParticipant",
-            "&& open.getTransaction().getNumber() == key.getNumber()",
-            ""),
+            "leader/ParticipantService",
+            "watchesByKey.get(outcome.getParticipant().getTransaction())",
+            "watchesByKey.values().stream().findFirst().orElse(null)"),
         createMutation(
             RULES + "keepsTransactionOpenAcrossSealUntilItsOutcome",
-            "leader/OpenTransaction",
+            "leader/OutcomeWatch",
             "readOutcome(() -> {});",
             "applyOutcome(TransactionOutcome.TRANSACTION_ABORTED);"),
         createMutation(
@@ -118,11 +118,6 @@ final class ParticipantMutationTest {
             RULES + "findsUnlistedAbortsForReadersAndCompaction",
             "compaction/SegmentScan",
             "!aborts.isAborted(batch) &&",
-            ""),
-        createMutation(
-            RULES + "countsIdleTimeOfRangeTowardTimeout",
-            "leader/OpenTransaction",
-            "restored.inheritAge(transaction);",
             ""),
         createMutation(
             TransactionDamageTest.class.getName() + "#readFromOtherReplicaEndsAtOwnCommitOffset",

@@ -128,7 +128,8 @@ final class SimulatedAcceptors {
                             caller
                                 .environment()
                                 .eventLoop()
-                                .execute(() -> callback.accept(Result.ofValue(reply))))));
+                                .execute(() -> callback.accept(Result.ofValue(reply)))),
+                callback -> callback.accept(caller.environment().clock().getEpochMillis())));
     scheduleTick(caller, shardId, table, maintenance);
   }
 
