@@ -18,6 +18,6 @@ One thread applied the operations to a shard's state, with 32 aborts per segment
 | 32,000 | 0.43 ms | 0.04 ms | 23 ms | 3.2 ms |
 | 320,000 | 6.8 ms | 0.07 ms | 944 ms | 3.9 ms |
 
-**Cost:** About 130 bytes of heap per range with aborts. No format changes.
+**Cost:** About 130 bytes of heap per chunk. The chunks were later [packed](limits-aborts-exhaust-heap.md) to 24 bytes per abort. No format changes.
 
 **Test:** `SealedAbortsTest.costOfSealAndListingDoesNotGrowWithAbortCount` failed without the fix. `listsExactlyTheOverlappingAbortsAfterRandomSealsAndTrims` compares the chunks with a plain list.

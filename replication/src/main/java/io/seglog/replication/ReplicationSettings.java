@@ -75,7 +75,8 @@ public final class ReplicationSettings {
           "1GiB",
           "1KiB",
           "Limit, per data loop, on the deduplication state of led ranges. Each producer of each"
-              + " range takes about 128 bytes. New producers are refused at the limit.");
+              + " range takes about 128 bytes. New producers are refused at the limit. Segments"
+              + " roll when their aborted transactions, at 64 bytes each, take half of it.");
 
   public static final Setting<Long> PRODUCER_CHECKPOINT_BYTES =
       Setting.ofBytes(

@@ -3,9 +3,11 @@ package io.seglog.metadata.state;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.Searches;
 import io.seglog.protocol.message.AbortedInterval;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.RandomAccess;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -18,12 +20,37 @@ final class AbortList {
 
   private static final int CHUNK_SIZE = 256;
 
-  /** {@code aborts} is not empty, and {@code firstOffset} is the lowest of them. */
-  private record Chunk(List<AbortedInterval> aborts, long firstOffset) {
+  private static final int ABORT_HEAP_BYTES = 3 * Long.BYTES;
+
+  /** Covers a chunk's objects, and those of a list that has only this one. */
+  private static final int CHUNK_HEAP_BYTES = 128;
+
+  /** One or more aborts, packed into an array. */
+  private static final class Chunk extends AbstractList<AbortedInterval> implements RandomAccess {
+    private final long[] fields;
+    private final long minFirstOffset;
+
     Chunk(List<AbortedInterval> aborts) {
-      this(
-          List.copyOf(aborts),
-          aborts.stream().mapToLong(AbortedInterval::getFirstOffset).min().orElseThrow());
+      fields = new long[3 * aborts.size()];
+      int index = 0;
+      for (AbortedInterval abort : aborts) {
+        fields[index++] = abort.getProducerId();
+        fields[index++] = abort.getFirstOffset();
+        fields[index++] = abort.getMarkerOffset();
+      }
+      minFirstOffset =
+          aborts.stream().mapToLong(AbortedInterval::getFirstOffset).min().orElseThrow();
+    }
+
+    @Override
+    public AbortedInterval get(int index) {
+      return AbortedIntervals.createInterval(
+          fields[3 * index], fields[3 * index + 1], fields[3 * index + 2]);
+    }
+
+    @Override
+    public int size() {
+      return fields.length / 3;
     }
   }
 
@@ -40,15 +67,15 @@ final class AbortList {
     long minFirstOffset = Long.MAX_VALUE;
     int count = 0;
     for (int index = chunks.size() - 1; index >= 0; index--) {
-      minFirstOffset = Math.min(minFirstOffset, chunks.get(index).firstOffset());
+      minFirstOffset = Math.min(minFirstOffset, chunks.get(index).minFirstOffset);
       minFirstOffsets[index] = minFirstOffset;
-      count += chunks.get(index).aborts().size();
+      count += chunks.get(index).size();
     }
     abortCount = count;
   }
 
-  int getAbortCount() {
-    return abortCount;
+  long estimateHeapBytes() {
+    return (long) abortCount * ABORT_HEAP_BYTES + (long) chunks.size() * CHUNK_HEAP_BYTES;
   }
 
   Stream<AbortedInterval> streamAborts() {
@@ -61,9 +88,8 @@ final class AbortList {
     int endIndex =
         Searches.findFirstIndex(chunks.size(), index -> minFirstOffsets[index] >= endOffset);
     return chunks.subList(startIndex, Math.max(startIndex, endIndex)).stream()
-        .filter(chunk -> chunk.firstOffset() < endOffset)
-        .flatMap(
-            chunk -> AbortedIntervals.streamOverlapping(chunk.aborts(), startOffset, endOffset));
+        .filter(chunk -> chunk.minFirstOffset < endOffset)
+        .flatMap(chunk -> AbortedIntervals.streamOverlapping(chunk, startOffset, endOffset));
   }
 
   /** {@code added} may precede existing aborts, as one does that ends at a gap. */
@@ -89,7 +115,7 @@ final class AbortList {
     if (index == chunks.size()) {
       return EMPTY;
     }
-    List<AbortedInterval> aborts = chunks.get(index).aborts();
+    List<AbortedInterval> aborts = chunks.get(index);
     if (index == 0 && aborts.getFirst().getMarkerOffset() > offset) {
       return this;
     }
@@ -102,10 +128,10 @@ final class AbortList {
   /** Returns the index of the first chunk with a marker above {@code offset}. */
   private int findChunkIndex(long offset) {
     return Searches.findFirstIndex(
-        chunks.size(), index -> chunks.get(index).aborts().getLast().getMarkerOffset() > offset);
+        chunks.size(), index -> chunks.get(index).getLast().getMarkerOffset() > offset);
   }
 
   private static Stream<AbortedInterval> streamAborts(List<Chunk> chunks) {
-    return chunks.stream().flatMap(chunk -> chunk.aborts().stream());
+    return chunks.stream().flatMap(List::stream);
   }
 }

@@ -18,7 +18,6 @@ public final class SealedTransactions {
 
   private static final int BASE_HEAP_BYTES = 192;
   private static final int OPEN_ENTRY_HEAP_BYTES = 80;
-  private static final int ABORT_HEAP_BYTES = 64;
 
   /** Has no aborts. */
   private final RangeTransactions record;
@@ -65,7 +64,7 @@ public final class SealedTransactions {
   long estimateRetainedBytes() {
     return (isPresent() ? BASE_HEAP_BYTES : 0)
         + (long) record.getOpenEntriesCount() * OPEN_ENTRY_HEAP_BYTES
-        + (long) aborts.getAbortCount() * ABORT_HEAP_BYTES;
+        + aborts.estimateHeapBytes();
   }
 
   /**

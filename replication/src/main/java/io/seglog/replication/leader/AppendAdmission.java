@@ -51,6 +51,7 @@ final class AppendAdmission {
   private final long maxProducerCount;
   private final PrefixReserve rangeReserve;
   private final PrefixReserve producerReserve;
+  private final AbortBudget abortBudget;
   private final LabeledCounter stateRefusalCounts;
   private final LongAdder overloadCount;
   private final LongAdder throttledProducerCount;
@@ -77,6 +78,7 @@ final class AppendAdmission {
             / HeapEstimates.PRODUCER_BYTES;
     rangeReserve = new PrefixReserve(maxRangeCount);
     producerReserve = new PrefixReserve(maxProducerCount);
+    abortBudget = new AbortBudget(context.loop());
     stateRefusalCounts =
         context
             .loop()
@@ -125,6 +127,12 @@ final class AppendAdmission {
     }
     if (pipeline.isOverloaded()) {
       return createOverloadFailure("too many bytes await replication");
+    }
+    Failure abortRefusal = batch.isTransactional() ? abortBudget.checkBatch(range, batch) : null;
+    if (abortRefusal != null) {
+      overloadCount.increment();
+      memory.recordRefusal(MemoryKind.LED_PRODUCERS);
+      return abortRefusal;
     }
     return addsProducer ? admitProducer(producers, requireNonNull(range.getPrefixUsage())) : null;
   }
@@ -238,6 +246,10 @@ final class AppendAdmission {
   boolean isNearProducerLimit(long loopProducerCount, int rangeProducerCount) {
     return isAtLimit(2 * loopProducerCount, maxProducerCount)
         || rangeProducerCount >= ProducerTable.SOFT_PRODUCER_LIMIT;
+  }
+
+  AbortBudget getAbortBudget() {
+    return abortBudget;
   }
 
   PrefixTable getPrefixes() {

@@ -11,12 +11,14 @@ record ProducerExpiry(long expiryNanos) {
    * retention. The remaining producers fit in a seal.
    */
   void evictExpiredProducers(ProducerTable producers, boolean atLimit, int nowSeconds) {
-    int maxSeconds =
-        atLimit || producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT
-            ? Range.MIN_PRODUCER_RETENTION_SECONDS
-            : Integer.MAX_VALUE;
-    producers.evictIdleProducers(
-        nowSeconds - Math.clamp(TimeUnit.NANOSECONDS.toSeconds(expiryNanos), 1, maxSeconds));
+    boolean isLarge = producers.getProducerCount() >= ProducerTable.SOFT_PRODUCER_LIMIT;
+    producers.evictIdleProducers(nowSeconds - computeRetentionSeconds(atLimit || isLarge));
     producers.evictExcessProducers();
+  }
+
+  /** Returns for how long the state of an idle producer is kept. */
+  int computeRetentionSeconds(boolean atLimit) {
+    int maxSeconds = atLimit ? Range.MIN_PRODUCER_RETENTION_SECONDS : Integer.MAX_VALUE;
+    return Math.clamp(TimeUnit.NANOSECONDS.toSeconds(expiryNanos), 1, maxSeconds);
   }
 }

@@ -17,14 +17,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the task of each loaded range when it has work: every second while it is written, and
- * otherwise rarely. A run samples the write rate, plans an age roll, expires producers, and
- * refreshes or unloads the range. Runs are spread over the ticks, so that many ranges cause no
- * pause.
+ * otherwise rarely. A run samples the write rate, plans a roll for age or aborts, expires
+ * producers, and refreshes or unloads the range. Runs are spread over the ticks, so that many
+ * ranges cause no pause.
  */
 final class RangeMaintainer {
   private static final int INACTIVE_INTERVAL_SECONDS = 15;
   private static final long INACTIVE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long ABORT_ROLL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int MAX_TASKS_PER_TICK = 8192;
   private static final int UNLOAD_SECONDS = 30;
   private static final int EXPIRY_INTERVAL_SECONDS = 10;
@@ -49,6 +50,9 @@ final class RangeMaintainer {
 
     /** This range's part of the loop's total. */
     private long twoCopyBytes;
+
+    /** This range's part of the {@link AbortBudget}. */
+    private int abortCount;
 
     /** Whether the read of a change that the shard has announced failed. */
     private boolean changeUnread;
@@ -124,6 +128,7 @@ final class RangeMaintainer {
 
   void removeRange(MaintenanceTask task, boolean wasLast) {
     setTwoCopyBytes(task, 0);
+    setAbortCount(task, 0);
     task.scheduled.task = null;
     task.inactive = false;
     if (wasLast) {
@@ -181,6 +186,7 @@ final class RangeMaintainer {
     range.sampleActivity();
     ActiveSegment segment = range.getSegment();
     setTwoCopyBytes(task, segment == null ? 0 : segment.getTwoCopyBytes());
+    setAbortCount(task, AbortBudget.countAborts(range));
     boolean inactive =
         range.getIdleNanos() >= INACTIVE_NANOS && !range.isInTransition() && task.twoCopyBytes == 0;
     long delaySeconds = inactive && !mustPollShard(range) ? INACTIVE_INTERVAL_SECONDS : 1;
@@ -193,6 +199,9 @@ final class RangeMaintainer {
         // An inactive range gets no successor, and then unloads.
         reclaimCount--;
         rollScheduler.planAgeRoll(range, context.getNanoTime() + SECOND_NANOS);
+      } else if (context.admission().getAbortBudget().shouldRoll(range)) {
+        rollScheduler.planAgeRoll(range, context.getNanoTime() + ABORT_ROLL_DELAY_NANOS);
+        delaySeconds = 1;
       }
       delaySeconds = Math.clamp(remainingNanos / SECOND_NANOS, 1, delaySeconds);
       expireProducers(task, segment.getProducers());
@@ -228,6 +237,11 @@ final class RangeMaintainer {
   private void setTwoCopyBytes(MaintenanceTask task, long sizeBytes) {
     twoCopyBytes += sizeBytes - task.twoCopyBytes;
     task.twoCopyBytes = sizeBytes;
+  }
+
+  private void setAbortCount(MaintenanceTask task, int abortCount) {
+    context.admission().getAbortBudget().updateCount(task.abortCount, abortCount);
+    task.abortCount = abortCount;
   }
 
   private void scheduleTask(MaintenanceTask task, long delayTicks) {

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import com.google.protobuf.ByteString;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
@@ -284,8 +285,34 @@ final class SealProposal {
     context.scheduleRetry(retryCount++, () -> context.shard().getRange(range.getRangeId(), onRead));
   }
 
-  /** Removes the producers that are past the minimum retention. Returns whether there were any. */
+  /** Removes the state that is past the minimum retention. Returns whether there was any. */
   private boolean shrinkSeal() {
+    boolean removedProducers = removeIdleProducers();
+    return removeClosedTransactions() || removedProducers;
+  }
+
+  private boolean removeClosedTransactions() {
+    TransactionTable table = producers.getTransactions();
+    if (table == null) {
+      return false;
+    }
+    ByteString closedEntries =
+        table
+            .createSnapshot(
+                seal.getEndOffset(),
+                context.getSeconds(),
+                context.producerExpiry().computeRetentionSeconds(/* atLimit= */ true))
+            .getClosedEntries();
+    if (closedEntries.size() >= seal.getTransactions().getClosedEntries().size()) {
+      return false;
+    }
+    Seal.Builder shrunk = seal.toBuilder();
+    shrunk.getTransactionsBuilder().setClosedEntries(closedEntries);
+    seal = shrunk.build();
+    return true;
+  }
+
+  private boolean removeIdleProducers() {
     context
         .producerExpiry()
         .evictExpiredProducers(producers, /* atLimit= */ true, context.getSeconds());

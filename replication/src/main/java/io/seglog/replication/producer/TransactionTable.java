@@ -34,13 +34,13 @@ public final class TransactionTable {
   /** From this count on, a transaction opens only in a new segment. */
   public static final int MAX_SEGMENT_ABORT_COUNT = 16_384;
 
+  public static final int ABORT_HEAP_BYTES = 64;
+
   /** A closed entry refuses late requests for this long, unless the table is half full. */
   private static final int CLOSED_RETENTION_SECONDS = 3600;
 
   /** Covers two transactions, their map and set nodes, and the encoded entry of a seal. */
   private static final int ENTRY_HEAP_BYTES = 320;
-
-  private static final int ABORT_HEAP_BYTES = 64;
 
   private final Map<Long, Transaction> latestByProducer = new LinkedHashMap<>();
 
@@ -187,6 +187,11 @@ public final class TransactionTable {
 
   /** Returns the state after the batches below {@code limitOffset}, without expired entries. */
   public RangeTransactions createSnapshot(long limitOffset, int nowSeconds) {
+    return createSnapshot(limitOffset, nowSeconds, CLOSED_RETENTION_SECONDS);
+  }
+
+  /** Also omits the closed entries whose markers are older than {@code maxClosedSeconds}. */
+  public RangeTransactions createSnapshot(long limitOffset, int nowSeconds, int maxClosedSeconds) {
     var openEntries = new ArrayList<TransactionEntry>();
     var closedEntries = TransactionEntryList.newBuilder();
     for (Transaction latest : latestByProducer.values()) {
@@ -209,7 +214,10 @@ public final class TransactionTable {
                 .setFirstOffset(transaction.firstOffset)
                 .build());
       } else if (!isExpired(transaction, nowSeconds)) {
-        closedEntries.addEntries(entry.setAgeSeconds(nowSeconds - transaction.endSeconds));
+        int ageSeconds = nowSeconds - transaction.endSeconds;
+        if (ageSeconds <= maxClosedSeconds) {
+          closedEntries.addEntries(entry.setAgeSeconds(ageSeconds));
+        }
       }
     }
     openEntries.sort(Comparator.comparingLong(TransactionEntry::getFirstOffset));
