@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /** Checks the credentials of one peer against the current files and the stored policy. */
 public final class Authenticator {
   private static final String POLICY_NOT_LOADED =
-      "the broker has not loaded the stored users and rules, so it admits only the administrators"
-          + " of access.conf";
+      "the broker has no current copy of the stored users and rules, so it admits only the"
+          + " administrators of access.conf";
 
   private final SecurityDirectory directory;
   private final boolean startedWithPolicy;
@@ -34,7 +34,7 @@ public final class Authenticator {
     this.events = events;
     this.peer = peer;
     this.chain = chain;
-    startedWithPolicy = directory.stored().isLoaded();
+    startedWithPolicy = directory.stored().isUsable();
   }
 
   /** Succeeds if the peer's certificate is that of a broker of this cluster. */
@@ -142,13 +142,13 @@ public final class Authenticator {
     String name = login.principalName();
     BooleanSupplier validity =
         () ->
-            (directory.stored().isLoaded() || isFileAdministrator(name))
+            (directory.stored().isUsable() || isFileAdministrator(name))
                 && login.validity().getAsBoolean();
     if (validity.getAsBoolean()) {
       return Result.ofValue(new Login(name, validity, login.expiry()));
     }
     // The policy may have arrived after the exchange selected a verifier.
-    return (startedWithPolicy && directory.stored().isLoaded()) || isFileAdministrator(name)
+    return (startedWithPolicy && directory.stored().isUsable()) || isFileAdministrator(name)
         ? refusePeer(refusalReason)
         : deferPeer(POLICY_NOT_LOADED);
   }

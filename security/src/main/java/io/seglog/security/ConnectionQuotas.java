@@ -2,7 +2,9 @@ package io.seglog.security;
 
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.RateLimiter;
+import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.Quota;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ public final class ConnectionQuotas {
   private @Nullable Principal principal;
   private String clientId = "";
   private long resolvedVersion;
+  private @Nullable AccessRules resolvedRules;
   private @Nullable RateLimiter writeLimiter;
   private @Nullable RateLimiter readLimiter;
 
@@ -22,13 +25,18 @@ public final class ConnectionQuotas {
 
   public void setPrincipal(Principal principal) {
     this.principal = principal;
-    resolvedVersion = 0;
+    recordRequest(clientId);
   }
 
   /** Adopts the client id of a request, and the current policy. */
   public void recordRequest(String requestClientId) {
     long version = limiters.getPolicyVersion();
-    if (version != 0 && (version != resolvedVersion || !clientId.equals(requestClientId))) {
+    AccessRules rules = principal == null ? null : principal.getRules();
+    if (version != 0
+        && (version != resolvedVersion
+            || !Objects.equals(rules, resolvedRules)
+            || !clientId.equals(requestClientId))) {
+      resolvedRules = rules;
       clientId = requestClientId;
       resolvedVersion = version;
       writeLimiter = limiters.findLimiter(principal, clientId, Quota.WRITE_RATE);

@@ -1,15 +1,11 @@
 package io.seglog.security;
 
+import com.google.protobuf.Message;
 import io.seglog.protocol.Failures;
-import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Failure;
-import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.Problem;
-import io.seglog.protocol.message.RangeLag;
-import io.seglog.protocol.message.StalledRange;
-import io.seglog.protocol.message.TopicAssignment;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.RateLimiter;
@@ -150,6 +146,11 @@ public final class Principal {
         resumeListener);
   }
 
+  /** Returns another object after each change of the files or of the stored policy. */
+  AccessRules getRules() {
+    return rules;
+  }
+
   boolean hasLimit(String scope, String quotaKey) {
     return rules.getLimits(scope).containsKey(quotaKey);
   }
@@ -174,21 +175,10 @@ public final class Principal {
         .build();
   }
 
-  /** Removes the offsets and assignments of the topics that this principal may not describe. */
-  public GroupDescription filterRanges(GroupDescription group) {
-    var filtered =
-        group.toBuilder()
-            .clearRanges()
-            .clearMembers()
-            .addAllRanges(filterTopics(group.getRangesList(), RangeLag::getTopic));
-    for (var member : group.getMembersList()) {
-      filtered.addMembers(
-          member.toBuilder()
-              .clearAssignment()
-              .addAllAssignment(
-                  filterTopics(member.getAssignmentList(), TopicAssignment::getTopic)));
-    }
-    return filtered.build();
+  /** Removes the topics that this principal may not describe; see {@link TopicNameFilter}. */
+  public Message filterTopicNames(Message message) {
+    return new TopicNameFilter(name -> isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, name))
+        .filterMessage(message);
   }
 
   /** Keeps the problems of topics that this principal may not describe, but not their names. */
@@ -203,15 +193,7 @@ public final class Principal {
             .setRemedy("run seglog cluster status as a principal that may describe all topics");
       }
     }
-    return filtered.build();
-  }
-
-  public BrokerStatus filterStalledRanges(BrokerStatus status) {
-    return status.toBuilder()
-        .clearStalledRanges()
-        .addAllStalledRanges(
-            filterTopics(status.getStalledRangesList(), StalledRange::getTopicName))
-        .build();
+    return (ClusterHealth) filterTopicNames(filtered.build());
   }
 
   /** Returns the items whose topic this principal may describe. */

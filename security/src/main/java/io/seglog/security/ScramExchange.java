@@ -18,10 +18,10 @@ public final class ScramExchange {
   private static final int NONCE_BYTES = 24;
   private static final Pattern CLIENT_FIRST =
       Pattern.compile(
-          "(?<header>[ny],(?:a=(?<role>[^,]+))?,)(?<bare>n=(?<name>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?)");
+          "(?<header>[ny],(?:a=(?<role>[^,]+))?,)(?<bare>n=(?<name>[^,]+),r=(?<nonce>[^,]++)(?!.*,m=)(?:,.*)?)");
   private static final Pattern CLIENT_FINAL =
       Pattern.compile(
-          "(?<signed>c=(?<header>[^,]+),r=(?<nonce>[^,]+)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=|[A-Za-z0-9+/]{86}==)");
+          "(?<signed>c=(?<header>[^,]+),r=(?<nonce>[^,]++)(?!.*,m=)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=|[A-Za-z0-9+/]{86}==)");
 
   private record Challenge(
       String name, ScramVerifier verifier, String encodedHeader, String nonce, String transcript) {}

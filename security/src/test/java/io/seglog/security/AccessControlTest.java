@@ -9,10 +9,13 @@ import io.netty.buffer.Unpooled;
 import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AccessDocument;
+import io.seglog.protocol.message.AccessVersion;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTopics;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
+import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicPage;
 import io.seglog.protocol.message.TopicSummary;
@@ -25,8 +28,10 @@ import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.GossipKeys;
 import io.seglog.security.policy.Grant;
 import io.seglog.security.policy.Permission;
+import io.seglog.security.policy.Quota;
 import io.seglog.security.policy.ResourceKind;
 import io.seglog.security.policy.ScramVerifier;
+import io.seglog.security.policy.StoredPolicy;
 import io.seglog.security.policy.Users;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -113,6 +118,67 @@ class AccessControlTest {
     Principal alice = createPrincipal("allow alice " + firstRule + "\nallow alice " + secondRule);
     assertThat(alice.checkPolicyAccess(Permission.DESCRIBE) == null).isEqualTo(mayList);
     assertThat(alice.checkPolicyAccess(Permission.ALTER) == null).isEqualTo(mayChange);
+  }
+
+  @Test
+  void extendsTheRulesOfAFileToConfigs() throws IOException {
+    Principal alice =
+        createPrincipal(
+            """
+            allow alice alter,write topic *
+            allow alice alter-configs cluster
+            deny alice describe-configs topic secret
+            """);
+    assertThat(alice.isAllowed(Permission.ALTER_CONFIGS, ResourceKind.TOPIC, "a")).isTrue();
+    assertThat(alice.isAllowed(Permission.WRITE, ResourceKind.TOPIC, "secret")).isFalse();
+    assertThat(alice.checkClusterAccess(Permission.DESCRIBE)).isNull();
+  }
+
+  @Test
+  void removesHiddenTopicsFromARecoveryReport() throws IOException {
+    var response = RecoverShardResponse.newBuilder();
+    for (String name : List.of("visible", "hidden")) {
+      response.addStalledRangesBuilder().setTopicName(name);
+      response.addLostSegmentRangesBuilder().setTopicName(name);
+      response
+          .getGenerationBuilder()
+          .getReportBuilder()
+          .addAddedTopicNames(name)
+          .addUnlistedRangeNames(name + "/0");
+    }
+
+    String text =
+        createPrincipal("allow alice describe topic visible")
+            .filterTopicNames(response.build())
+            .toString();
+
+    assertThat(text).doesNotContain("hidden");
+    assertThat(text.lines().filter(line -> line.contains("visible"))).hasSize(4);
+  }
+
+  @Test
+  void storedQuotaLimitsNoConnectionsOfAnAdministrator() throws IOException {
+    AccessRules rules =
+        AccessRules.readFrom(writeFile("allow alice alter cluster"))
+            .withStoredPolicy(createPolicy("*", "", Quota.CONNECTIONS, 1));
+
+    assertThat(rules.getQuota("alice").connectionCount()).isEqualTo(Quota.UNLIMITED);
+    assertThat(rules.getQuota("bob").connectionCount()).isEqualTo(1);
+  }
+
+  @Test
+  void quotaOfAReloadedFileReplacesThatOfTheClientId() throws IOException {
+    StoredPolicy policy = createPolicy("client-id:*", "*", Quota.WRITE_RATE, 1 << 30);
+    Principal alice = createPrincipal("");
+    var quotas = new ConnectionQuotas(new ClientLimiters(policy, clock));
+    quotas.setPrincipal(alice);
+    quotas.recordRequest("producer");
+    assertThat(quotas.hasClientWriteLimit()).isTrue();
+
+    alice.applyRules(AccessRules.readFrom(writeFile("quota alice write.rate=64KiB")));
+    quotas.recordRequest("producer");
+
+    assertThat(quotas.hasClientWriteLimit()).isFalse();
   }
 
   @Test
@@ -327,6 +393,16 @@ class AccessControlTest {
                 .addTopics(TopicSummary.newBuilder().setName("c"))
                 .setHasMore(true)
                 .build());
+  }
+
+  private static StoredPolicy createPolicy(String name, String clientId, String key, long limit) {
+    var document = AccessDocument.newBuilder().setName(name).setVersion(1);
+    document.addLimitsBuilder().setClientId(clientId).setKey(key).setValue(limit);
+    var policy = new StoredPolicy();
+    policy.applyDocuments(
+        AccessVersion.newBuilder().setVersion(1).setVersionSum(1).build(),
+        List.of(document.build()));
+    return policy;
   }
 
   private Principal createPrincipal(String rules) throws IOException {

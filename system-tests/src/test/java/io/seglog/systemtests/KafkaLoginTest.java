@@ -151,6 +151,13 @@ class KafkaLoginTest {
     }
   }
 
+  @Test
+  void refusesReservedScramAttribute() throws IOException {
+    try (var client = new RawClient()) {
+      client.requireOutcome(client.logIn("SCRAM-SHA-256", "n,,n=alice,r=nonce,m=1"), "is invalid");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "team|1, 11000, ''",

@@ -48,12 +48,16 @@ class LoginDuringOutageTest {
     waitForStatus(runningIds, "alice", 200);
   }
 
+  /** Old disks from before a stored deny rule give the same state. */
   @Test
-  void admitsUsersOfTheFilesAfterTheRecoveryOfTheOnlyShardIfNothingWasStored() {
+  void defersUsersOfTheFilesAfterTheRecoveryOfTheOnlyShardUntilTheRestore() throws Exception {
     startCluster(/* shardCount= */ 1);
     cluster.killBrokers(cluster.getBrokerIds());
     cluster.restartBrokers(runningIds);
     cluster.runCommand("shard recover 0 --accept-data-loss").requireSuccess();
+    requireDeferredLogins(runningIds);
+
+    cluster.runCommand("access restore --accept-data-loss").requireSuccess();
     waitForStatus(runningIds, "alice", 200);
   }
 

@@ -94,6 +94,18 @@ record SecurityFiles(Path root) {
         .orElseThrow();
   }
 
+  /** The broker that has confirmed a change has it, so equal versions include that change. */
+  void waitForPolicyCopies(TestCluster cluster) {
+    TestCluster.waitUntil(
+        "all brokers have the same access_policy_version",
+        () ->
+            cluster.readState().brokers().stream()
+                    .map(broker -> readMetric(broker, "access_policy_version"))
+                    .distinct()
+                    .count()
+                == 1);
+  }
+
   private String runCertificateScript(String command, String... arguments) {
     var builder =
         new ProcessBuilder(

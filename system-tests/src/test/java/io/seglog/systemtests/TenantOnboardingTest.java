@@ -1,19 +1,24 @@
 package io.seglog.systemtests;
 
 import static io.seglog.systemtests.SecurityFiles.PASSWORD;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.apache.kafka.common.acl.AclPermissionType.ALLOW;
 import static org.apache.kafka.common.acl.AclPermissionType.DENY;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.client.SeglogClient;
+import io.seglog.client.common.ClientSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
@@ -51,6 +56,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Stored users, rules and quotas, through Kafka's admin client and the command line. The
@@ -131,7 +138,7 @@ class TenantOnboardingTest {
     var deletion = new UserScramCredentialDeletion("alice", ScramMechanism.SCRAM_SHA_512);
     admin.alterUserScramCredentials(List.of(deletion)).all().get();
     // A producer that logs in just before the change arrives retries its batch for two minutes.
-    waitForPolicyCopies();
+    files.waitForPolicyCopies(cluster);
     assertThat(sendRecord("alice", "team.a")).isEqualTo("unauthenticated");
     assertThatThrownBy(() -> admin.alterUserScramCredentials(List.of(deletion)).all().get())
         .hasCauseInstanceOf(ResourceNotFoundException.class);
@@ -148,7 +155,7 @@ class TenantOnboardingTest {
     cluster.runCommand("user set bob", PASSWORD).requireSuccess();
     cluster.runCommand("access add allow bob read,write topic other").requireSuccess();
     assertThat(cluster.runCommand("user list").requireSuccess()).contains("bob", "operator");
-    waitForPolicyCopies();
+    files.waitForPolicyCopies(cluster);
     assertThat(sendRecord("bob", "other")).isEqualTo("stored");
     var config = createConfig("bob");
     config.put("fetch.max.wait.ms", 25_000);
@@ -202,7 +209,7 @@ class TenantOnboardingTest {
     createUser("creator");
     cluster.runCommand("access add allow creator create cluster").requireSuccess();
     cluster.runCommand("access add deny creator create topic reserved").requireSuccess();
-    waitForPolicyCopies();
+    files.waitForPolicyCopies(cluster);
     try (Admin creator = Admin.create(createConfig("creator"))) {
       creator.createTopics(List.of(new NewTopic("created", 1, (short) 3))).all().get();
       assertThatThrownBy(() ->
@@ -229,9 +236,35 @@ class TenantOnboardingTest {
           .hasCauseInstanceOf(ClusterAuthorizationException.class);
 
       cluster.runCommand("access add allow maintainer alter cluster").requireSuccess();
-      waitForPolicyCopies();
+      files.waitForPolicyCopies(cluster);
       maintainer.createAcls(List.of(binding)).all().get();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"inner space", "x\u00b2", "\ud83d\udd11"})
+  void acceptsOnlyTheNewPasswordAfterKafkaReplacesOneVerifier(String password) throws Exception {
+    String name = "rotated" + password.length() + password.codePointAt(0);
+    cluster.runCommand("user set " + name, PASSWORD).requireSuccess();
+    cluster.runCommand("access add allow " + name + " describe cluster").requireSuccess();
+    createUser(name, password);
+    files.waitForPolicyCopies(cluster);
+
+    assertThat(listTopicsNatively(name, password).isCompletedExceptionally()).isFalse();
+    assertThat(listTopicsNatively(name, PASSWORD).exceptionNow())
+        .hasMessageContaining("the user name or password is wrong");
+    assertThat(requestMetrics(name, password)).endsWith("status=200");
+    assertThat(requestMetrics(name, PASSWORD)).endsWith("status=401");
+  }
+
+  @Test
+  void acceptsStoredPasswordWithTrailingSpace() throws Exception {
+    createUser("spaced", "word ");
+    cluster.runCommand("access add allow spaced describe cluster").requireSuccess();
+    files.waitForPolicyCopies(cluster);
+
+    assertThat(requestMetrics("spaced", "word ")).endsWith("status=200");
+    assertThat(requestMetrics("spaced", "word")).endsWith("status=401");
   }
 
   @Test
@@ -268,18 +301,6 @@ class TenantOnboardingTest {
         .hasMessageContaining("no effect");
   }
 
-  /** The broker that has confirmed a change has it, so equal versions include that change. */
-  private void waitForPolicyCopies() {
-    TestCluster.waitUntil(
-        "all brokers have the same access_policy_version",
-        () ->
-            cluster.readState().brokers().stream()
-                    .map(broker -> files.readMetric(broker, "access_policy_version"))
-                    .distinct()
-                    .count()
-                == 1);
-  }
-
   private void addFileUser(String name, String accessLine) throws IOException {
     long userReloadCount = countReloads("users.conf");
     long ruleReloadCount = countReloads("access.conf");
@@ -313,11 +334,44 @@ class TenantOnboardingTest {
         .get();
   }
 
+  /** Returns the completed call. */
+  private CompletableFuture<?> listTopicsNatively(String name, String password) throws IOException {
+    var security =
+        ClientSecurity.fromValues(
+            Map.of(
+                "tls.ca",
+                files.getFile("ca.pem").toString(),
+                "username",
+                name,
+                "password",
+                password));
+    try (var client = SeglogClient.connect(cluster.createClientConfig().withSecurity(security))) {
+      CompletableFuture<?> listing = client.getAdmin().listTopics("");
+      listing.handle((_, _) -> name).join();
+      return listing;
+    }
+  }
+
+  private String requestMetrics(String name, String password) {
+    String credential = Base64.getEncoder().encodeToString((name + ":" + password).getBytes(UTF_8));
+    return files
+        .requestPage(
+            cluster.readState().getBroker(0),
+            "/metrics",
+            "-H",
+            "Authorization: Basic " + credential)
+        .output();
+  }
+
   private void createUser(String name) throws Exception {
+    createUser(name, PASSWORD);
+  }
+
+  private void createUser(String name, String password) throws Exception {
     var credential = new ScramCredentialInfo(ScramMechanism.SCRAM_SHA_512, 4096);
     admin
         .alterUserScramCredentials(
-            List.of(new UserScramCredentialUpsertion(name, credential, PASSWORD)))
+            List.of(new UserScramCredentialUpsertion(name, credential, password)))
         .all()
         .get();
   }

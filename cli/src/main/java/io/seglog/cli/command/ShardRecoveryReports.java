@@ -112,9 +112,7 @@ final class ShardRecoveryReports {
         "Stored users, access rules and client quotas, if the cluster has fewer than three shards"
             + " or a second shard is recovered. Running brokers write their copy back. If most have"
             + " none, a starting broker admits only the administrators of access.conf until: seglog"
-            + " access restore --accept-data-loss. If all running brokers have disks from before"
-            + " the first stored change, they admit the users of users.conf without stored deny"
-            + " rules.");
+            + " access restore --accept-data-loss.");
     if (report.getAddedTopicCount() > 0) {
       losses.add(
           "The configs and the committed offsets of %d later topics, which now have neither retention nor compaction: %s"

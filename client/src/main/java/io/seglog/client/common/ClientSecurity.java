@@ -3,6 +3,7 @@ package io.seglog.client.common;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.ssl.SslContext;
+import io.seglog.protocol.SaltedPasswords;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Setting;
 import io.seglog.runtime.config.Settings;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
@@ -44,6 +46,8 @@ public final class ClientSecurity {
   private final SslContext tlsContext;
   private final String username;
   private final String password;
+  private final AtomicReference<String> acceptedMechanism =
+      new AtomicReference<>(SaltedPasswords.MECHANISM_NAMES.getFirst());
 
   private ClientSecurity(Map<String, String> valuesByKey, Path baseDirectory) throws IOException {
     // The unknown key is not quoted, because it may be a password on a line of its own.
@@ -95,6 +99,7 @@ public final class ClientSecurity {
     return username.isEmpty()
         ? tlsNetwork::connect
         : (address, handler) ->
-            new ScramConnection(tlsNetwork, address, handler, username, password);
+            new ScramConnection(
+                tlsNetwork, address, handler, username, password, acceptedMechanism);
   }
 }

@@ -1,11 +1,16 @@
 package io.seglog.client.common;
 
+import static java.util.Objects.requireNonNull;
+
 import com.ongres.scram.client.ScramClient;
+import com.ongres.scram.common.ClientFirstMessage;
+import com.ongres.scram.common.ServerFirstMessage;
 import com.ongres.scram.common.exception.ScramException;
 import io.netty.buffer.ByteBuf;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
+import io.seglog.protocol.SaltedPasswords;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.SaslMessage;
@@ -14,40 +19,52 @@ import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.network.Connection;
 import io.seglog.runtime.network.ConnectionHandler;
 import io.seglog.runtime.network.Network;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Deque;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A connection that holds its frames back until a SCRAM exchange has succeeded. */
+/**
+ * A connection that holds its frames back until a SCRAM exchange has succeeded. A user may have the
+ * verifier of only one mechanism, which a broker does not reveal, so it tries each.
+ */
 final class ScramConnection implements Connection {
-  private static final String MECHANISM = "SCRAM-SHA-256";
-
+  private final Network network;
+  private final Address address;
   private final ConnectionHandler handler;
-  private final ScramClient scram;
-  private final Connection transport;
+  private final String username;
+  private final String password;
+  private final AtomicReference<String> acceptedMechanism;
+  private final Deque<String> untriedMechanisms = new ArrayDeque<>(SaltedPasswords.MECHANISM_NAMES);
   private final List<ByteBuf> heldFrames = new ArrayList<>();
+  private Connection transport;
   private long heldBytes;
-  private boolean proofSent;
   private boolean holding = true;
-  private @Nullable Failure refusal;
+  private boolean closed;
+  private boolean readingPaused;
+  private OptionalInt maxFrameBytes = OptionalInt.empty();
 
+  /** {@code acceptedMechanism} is tried first, and is set to the one that succeeds. */
   ScramConnection(
       Network network,
       Address address,
       ConnectionHandler handler,
       String username,
-      String password) {
+      String password,
+      AtomicReference<String> acceptedMechanism) {
+    this.network = network;
+    this.address = address;
     this.handler = handler;
-    scram =
-        ScramClient.builder()
-            .advertisedMechanisms(List.of(MECHANISM))
-            .username(username)
-            .password(password.toCharArray())
-            .build();
-    transport = network.connect(address, new TransportHandler());
-    sendSaslMessage(scram.clientFirstMessage().toString());
+    this.username = username;
+    this.password = password;
+    this.acceptedMechanism = acceptedMechanism;
+    transport = startExchange(requireNonNull(acceptedMechanism.get()));
   }
 
   @Override
@@ -82,11 +99,13 @@ final class ScramConnection implements Connection {
 
   @Override
   public void setReadingPaused(boolean paused) {
+    readingPaused = paused;
     transport.setReadingPaused(paused);
   }
 
   @Override
   public void setMaxFrameBytes(int maxFrameBytes) {
+    this.maxFrameBytes = OptionalInt.of(maxFrameBytes);
     transport.setMaxFrameBytes(maxFrameBytes);
   }
 
@@ -102,21 +121,22 @@ final class ScramConnection implements Connection {
 
   @Override
   public void closeOutput() {
+    closed = true;
     transport.closeOutput();
   }
 
   @Override
   public void close() {
+    closed = true;
     transport.close();
   }
 
-  private void sendSaslMessage(String text) {
-    ByteBuf frame = transport.allocateFrame(Frames.HEADER_SIZE_BYTES);
-    Frames.writeHeader(
-        frame, Frames.KIND_ONE_WAY, MessageType.AUTHENTICATE.getCode(), Frames.NO_CALL_ID);
-    Frames.writeMessage(
-        frame, SaslMessage.newBuilder().setMechanism(MECHANISM).setText(text).build());
-    transport.sendFrame(frame);
+  private Connection startExchange(String mechanism) {
+    untriedMechanisms.remove(mechanism);
+    var exchange = new TransportHandler(mechanism);
+    Connection connection = network.connect(address, exchange);
+    exchange.sendSaslMessage(connection, exchange.firstMessage.toString());
+    return connection;
   }
 
   private void drainHeldFrames(Consumer<ByteBuf> action) {
@@ -127,13 +147,26 @@ final class ScramConnection implements Connection {
   }
 
   private final class TransportHandler implements ConnectionHandler {
+    private final String mechanism;
+    private final ClientFirstMessage firstMessage;
+
+    /** Null until the proof is sent. */
+    private @Nullable ScramClient scram;
+
+    private @Nullable Failure refusal;
+
+    TransportHandler(String mechanism) {
+      this.mechanism = mechanism;
+      firstMessage = createBuilder().password(password.toCharArray()).build().clientFirstMessage();
+    }
+
     @Override
     public void onFrame(ByteBuf frame) {
       if (!holding) {
         handler.onFrame(frame);
       } else if (Frames.readHeader(frame).kind() == Frames.KIND_FAILURE) {
         refusal = Frames.readMessage(frame, Failure.parser());
-        close();
+        transport.close();
       } else {
         handleChallenge(Frames.readMessage(frame, SaslMessage.parser()).getText());
       }
@@ -146,6 +179,15 @@ final class ScramConnection implements Connection {
 
     @Override
     public void onClose(Failure cause) {
+      if (refusal != null
+          && refusal.getCode() == ErrorCode.AUTHENTICATION_FAILED
+          && !untriedMechanisms.isEmpty()
+          && !closed) {
+        transport = startExchange(untriedMechanisms.getFirst());
+        transport.setReadingPaused(readingPaused);
+        maxFrameBytes.ifPresent(transport::setMaxFrameBytes);
+        return;
+      }
       Failure failure =
           holding && Failures.isOutcomeUnknown(cause)
               ? cause.toBuilder().setCode(ErrorCode.UNREACHABLE).build()
@@ -156,26 +198,51 @@ final class ScramConnection implements Connection {
 
     private void handleChallenge(String text) {
       try {
-        if (!proofSent) {
-          proofSent = true;
+        if (scram == null) {
+          scram = createClient(ServerFirstMessage.parseFrom(text, firstMessage.getClientNonce()));
+          scram.clientFirstMessage();
           scram.serverFirstMessage(text);
-          sendSaslMessage(scram.clientFinalMessage().toString());
+          sendSaslMessage(transport, scram.clientFinalMessage().toString());
           return;
         }
         scram.serverFinalMessage(text);
-      } catch (ScramException | IllegalArgumentException e) {
-        // The exception's message may quote a character of the password.
+      } catch (ScramException | IllegalArgumentException _) {
         refusal =
             Failures.create(
                 ErrorCode.AUTHENTICATION_FAILED,
-                "the password has a prohibited character, or "
-                    + getRemoteAddress()
-                    + " sent an invalid SCRAM message");
+                getRemoteAddress() + " sent an invalid SCRAM message");
         close();
         return;
       }
+      acceptedMechanism.set(mechanism);
       drainHeldFrames(transport::sendFrame);
       handler.onWritable();
+    }
+
+    /** The library would apply SASLprep to the password, unlike the tool that has stored it. */
+    private ScramClient createClient(ServerFirstMessage challenge) {
+      return createBuilder()
+          .saltedPassword(
+              SaltedPasswords.deriveKey(
+                  mechanism,
+                  password,
+                  Base64.getDecoder().decode(challenge.getSalt()),
+                  challenge.getIterationCount()))
+          .nonceSupplier(firstMessage::getClientNonce)
+          .build();
+    }
+
+    private ScramClient.PasswordBuildStage createBuilder() {
+      return ScramClient.builder().advertisedMechanisms(List.of(mechanism)).username(username);
+    }
+
+    private void sendSaslMessage(Connection connection, String text) {
+      ByteBuf frame = connection.allocateFrame(Frames.HEADER_SIZE_BYTES);
+      Frames.writeHeader(
+          frame, Frames.KIND_ONE_WAY, MessageType.AUTHENTICATE.getCode(), Frames.NO_CALL_ID);
+      Frames.writeMessage(
+          frame, SaslMessage.newBuilder().setMechanism(mechanism).setText(text).build());
+      connection.sendFrame(frame);
     }
   }
 }

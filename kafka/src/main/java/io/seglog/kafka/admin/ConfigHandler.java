@@ -156,6 +156,7 @@ public record ConfigHandler(AdminOperations operations) {
       case TOPIC ->
           operations
               .directory()
+              .restrictAccess(call.getConnection(), Permission.DESCRIBE_CONFIGS)
               .lookUpTopic(
                   topic,
                   lookup ->

@@ -384,7 +384,15 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       return;
     }
     Frames.requireReadable(frame, HEADER_PREFIX_BYTES, "Kafka request header");
-    if (appendGate != null && frame.getShort(frame.readerIndex()) == ApiKeys.PRODUCE.id) {
+    boolean isProduce = frame.getShort(frame.readerIndex()) == ApiKeys.PRODUCE.id;
+    if (isProduce && !versionsByApi.containsKey(ApiKeys.PRODUCE)) {
+      // The first request selects the quota, by its client id and by a login with a certificate.
+      selectQuotas(readClientId(frame));
+      if (!guard.admitApi(ApiKeys.PRODUCE)) {
+        return;
+      }
+    }
+    if (appendGate != null && isProduce) {
       appendGate.admitFrame(frame, this::handleFrame);
       if (pauseCount > 0) {
         // The write quota holds the frame undecoded, and it may be the first with acks=0.
@@ -392,6 +400,15 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
       }
     } else {
       handleFrame(frame);
+    }
+  }
+
+  private static String readClientId(ByteBuf frame) {
+    try {
+      return RequestHeader.parse(frame.nioBuffer().slice()).clientId();
+    } catch (RuntimeException e) {
+      throw new MalformedDataException(
+          RequestNames.describeFrame(frame.nioBuffer().slice()) + " has a malformed header", e);
     }
   }
 
@@ -541,7 +558,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
     requestGate.recordAdmission(slot, heapBytes, header.apiKey() == ApiKeys.PRODUCE);
     profile = profile.refineByRequest(header, versionsByApi);
     sendTimeBound.recordRequest(slot, header.apiKey(), profile);
-    selectQuotas(header);
+    selectQuotas(header.clientId());
     metrics.countRequest(header.apiKey());
     var call = new KafkaCall<>(this, header, request, slot, reader.getHeapBytes());
     // The guard may replace the registry, so the field is read only when the handler runs.
@@ -555,9 +572,9 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   /** Without security, appends pass a gate only once their client id has a quota. */
-  private void selectQuotas(RequestHeader header) {
+  private void selectQuotas(String clientId) {
     if (quotas != null) {
-      quotas.recordRequest(header.clientId());
+      quotas.recordRequest(clientId);
       if (appendGate == null && !writeQuotaLifted && quotas.hasClientWriteLimit()) {
         appendGate = quotas.openAppendGate(environment, this);
       }

@@ -162,11 +162,10 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
               data.transactionalId(),
               data.groupId(),
               data.topics().stream().map(topic -> topic.name()));
-      case DescribeLogDirsRequestData _,
-          ListPartitionReassignmentsRequestData _,
-          DescribeClientQuotasRequestData _ ->
+      case DescribeLogDirsRequestData _, ListPartitionReassignmentsRequestData _ ->
           checkCluster(Permission.DESCRIBE);
-      case ListConfigResourcesRequestData _ -> checkCluster(Permission.DESCRIBE_CONFIGS);
+      case ListConfigResourcesRequestData _, DescribeClientQuotasRequestData _ ->
+          checkCluster(Permission.DESCRIBE_CONFIGS);
       case ElectLeadersRequestData _, AlterPartitionReassignmentsRequestData _ ->
           checkCluster(Permission.ALTER);
       case DescribeAclsRequestData _, DescribeUserScramCredentialsRequestData _ ->
@@ -188,7 +187,11 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
       case OffsetCommitRequestData data ->
           checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
       case OffsetDeleteRequestData data ->
-          checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
+          checkGroupsAndTopics(
+              Permission.DELETE,
+              Stream.of(data.groupId()),
+              Permission.READ,
+              data.topics().stream().map(topic -> topic.name()));
       case OffsetFetchRequestData _ -> checkOffsetFetch((OffsetFetchRequest) request);
       case DescribeGroupsRequestData data ->
           checkGroups(Permission.DESCRIBE, data.groups().stream());
@@ -237,13 +240,14 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
   }
 
   private Errors checkConsumer(String group, Stream<String> topicNames) {
-    return checkGroupsAndTopics(Permission.READ, Stream.of(group), topicNames);
+    return checkGroupsAndTopics(Permission.READ, Stream.of(group), Permission.READ, topicNames);
   }
 
   private Errors checkOffsetFetch(OffsetFetchRequest request) {
     return checkGroupsAndTopics(
         Permission.DESCRIBE,
         request.groups().stream().map(group -> group.groupId()),
+        Permission.DESCRIBE,
         request.groups().stream()
             .flatMap(group -> Stream.ofNullable(group.topics()))
             .flatMap(List::stream)
@@ -251,10 +255,13 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
   }
 
   private Errors checkGroupsAndTopics(
-      Permission permission, Stream<String> groups, Stream<String> topicNames) {
-    Errors groupError = checkGroups(permission, groups);
+      Permission groupPermission,
+      Stream<String> groups,
+      Permission topicPermission,
+      Stream<String> topicNames) {
+    Errors groupError = checkGroups(groupPermission, groups);
     return groupError != Errors.NONE
-            || topicNames.allMatch(name -> topics.checkName(permission, name).isSuccess())
+            || topicNames.allMatch(name -> topics.checkName(topicPermission, name).isSuccess())
         ? groupError
         : Errors.TOPIC_AUTHORIZATION_FAILED;
   }

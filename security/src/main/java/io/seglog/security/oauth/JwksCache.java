@@ -2,10 +2,9 @@ package io.seglog.security.oauth;
 
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
-import com.nimbusds.jose.jwk.JWKSet;
-import com.nimbusds.jose.jwk.KeyOperation;
 import com.nimbusds.jose.jwk.KeyUse;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.util.JSONObjectUtils;
 import io.seglog.protocol.Failures;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.config.Settings;
@@ -16,8 +15,12 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,8 +29,7 @@ public final class JwksCache {
   private static final Logger LOG = LoggerFactory.getLogger(JwksCache.class);
   private static final long FILE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MIN_RSA_KEY_BITS = 2048;
-  private static final List<KeyOperation> SIGNATURE_OPERATIONS =
-      List.of(KeyOperation.SIGN, KeyOperation.VERIFY);
+  private static final List<String> SIGNATURE_OPERATIONS = List.of("sign", "verify");
   static final int MAX_WAITER_COUNT = 1024;
 
   /** Bounds the load that tokens with invented key ids put on the source. */
@@ -138,9 +140,12 @@ public final class JwksCache {
 
   private List<JWK> loadKeys() throws IOException {
     try {
-      return JWKSet.parse(source.readText()).toPublicJWKSet().getKeys().stream()
-          .filter(JwksCache::isSigningKey)
-          .toList();
+      List<Object> entries =
+          JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(source.readText()), "keys");
+      if (!entries.isEmpty() && entries.stream().noneMatch(Map.class::isInstance)) {
+        throw new ParseException("keys has no JSON object", 0);
+      }
+      return entries.stream().flatMap(entry -> parseSigningKey(entry).stream()).toList();
     } catch (IOException e) {
       throw new IOException("cannot read " + description + ": " + e, e);
     } catch (ParseException | RuntimeException e) {
@@ -158,10 +163,26 @@ public final class JwksCache {
     return keys;
   }
 
+  /** RFC 7517 has an unsupported entry ignored, so that it keeps no removed key valid. */
+  private static Optional<JWK> parseSigningKey(@Nullable Object entry) {
+    var members = new HashMap<String, Object>();
+    if (entry instanceof Map<?, ?> object) {
+      object.forEach((name, value) -> members.put(String.valueOf(name), value));
+    }
+    try {
+      // The library refuses the custom operations that the RFC permits.
+      List<String> operations = JSONObjectUtils.getStringList(members, "key_ops");
+      members.remove("key_ops");
+      return operations != null && Collections.disjoint(operations, SIGNATURE_OPERATIONS)
+          ? Optional.empty()
+          : Optional.ofNullable(JWK.parse(members).toPublicJWK()).filter(JwksCache::isSigningKey);
+    } catch (ParseException | RuntimeException _) {
+      return Optional.empty();
+    }
+  }
+
   private static boolean isSigningKey(JWK key) {
     return (key.getKeyUse() == null || key.getKeyUse().equals(KeyUse.SIGNATURE))
-        && (key.getKeyOperations() == null
-            || !Collections.disjoint(key.getKeyOperations(), SIGNATURE_OPERATIONS))
         && (key instanceof ECKey || (key instanceof RSAKey && key.size() >= MIN_RSA_KEY_BITS));
   }
 }

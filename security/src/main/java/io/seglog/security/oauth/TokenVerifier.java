@@ -18,6 +18,7 @@ import java.text.ParseException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -112,7 +113,7 @@ public final class TokenVerifier {
       List<JWK> candidates = keys.stream().filter(matcher::matches).toList();
       for (JWK key : candidates) {
         if (isSignedBy(token, key)) {
-          return checkClaims(token.getJWTClaimsSet(), key);
+          return checkClaims(token, key);
         }
       }
       return candidates.isEmpty() || token.getHeader().getKeyID() == null
@@ -137,24 +138,26 @@ public final class TokenVerifier {
     }
   }
 
-  private Result<Token> checkClaims(JWTClaimsSet claims, JWK key) {
+  private Result<Token> checkClaims(SignedJWT token, JWK key) throws ParseException {
+    JWTClaimsSet claims = token.getJWTClaimsSet();
     if (!issuer.equals(claims.getIssuer())) {
       return refuseToken("has an iss claim that differs from " + OAuthSettings.ISSUER.key());
     }
     if (!claims.getAudience().contains(audience)) {
       return refuseToken("has no aud claim with " + OAuthSettings.AUDIENCE.key());
     }
-    if (claims.getExpirationTime() == null) {
+    // The library's conversion of these seconds to milliseconds overflows.
+    Map<String, Object> payload = token.getPayload().toJSONObject();
+    if (!(payload.get("exp") instanceof Number expirySeconds)) {
       return refuseToken("has no exp claim");
     }
     Instant now = Instant.ofEpochMilli(clock.getEpochMillis());
-    Duration lifetime =
-        Duration.between(now, claims.getExpirationTime().toInstant()).plus(clockSkew);
+    Duration lifetime = Duration.between(now, convertTime(expirySeconds)).plus(clockSkew);
     if (!lifetime.isPositive()) {
       return refuseToken("has expired; the broker's time is " + now);
     }
-    if (claims.getNotBeforeTime() != null
-        && claims.getNotBeforeTime().toInstant().isAfter(now.plus(clockSkew))) {
+    if (payload.get("nbf") instanceof Number startSeconds
+        && convertTime(startSeconds).isAfter(now.plus(clockSkew))) {
       return refuseToken("is not valid yet; the broker's time is " + now);
     }
     if (!(claims.getClaim(principalClaim) instanceof String subject)) {
@@ -166,6 +169,11 @@ public final class TokenVerifier {
             lifetime.compareTo(MAX_LIFETIME) < 0 ? lifetime : MAX_LIFETIME,
             clockSkew,
             () -> cache.getSnapshot().keys().stream().anyMatch(other -> isSameKey(key, other))));
+  }
+
+  private static Instant convertTime(Number epochSeconds) {
+    // The cast saturates.
+    return Instant.ofEpochMilli((long) (epochSeconds.doubleValue() * 1000));
   }
 
   /** Compares only the key material, because a provider may change a key's attributes. */

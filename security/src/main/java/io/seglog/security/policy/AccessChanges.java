@@ -69,6 +69,11 @@ public final class AccessChanges {
     Map<String, AccessCredential> credentials = new LinkedHashMap<>();
     document.getCredentialsList().forEach(item -> credentials.put(item.getMechanism(), item));
     change.getRemovedMechanismsList().forEach(credentials::remove);
+    if (change.getAddedCredentialsList().stream()
+        .anyMatch(item -> !item.equals(credentials.getOrDefault(item.getMechanism(), item)))) {
+      // Kafka's API replaces one verifier, and the other would still accept the old password.
+      credentials.keySet().removeAll(ScramVerifier.MECHANISM_NAMES);
+    }
     change.getAddedCredentialsList().forEach(item -> credentials.put(item.getMechanism(), item));
     Map<List<String>, AccessLimit> limits = new LinkedHashMap<>();
     document.getLimitsList().forEach(limit -> limits.put(getIdentity(limit), limit));

@@ -7,6 +7,7 @@ import io.seglog.runtime.config.SettingsFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -148,7 +149,17 @@ public final class AccessRules {
   /** The limits of {@code *} also apply to a token, unless a more specific line replaces them. */
   public Quota getQuota(String principal) {
     var limitsByKey = new HashMap<String, Long>();
-    listQuotaScopes(principal).reversed().forEach(scope -> limitsByKey.putAll(getLimits(scope)));
+    boolean isAdministrator = isFileAdministrator(principal);
+    for (String scope : listQuotaScopes(principal).reversed()) {
+      Map<String, Long> scopeLimits = getLimits(scope);
+      if (isAdministrator) {
+        // A stored limit on connections would keep it from removing that limit.
+        scopeLimits.compute(
+            Quota.CONNECTIONS,
+            (key, _) -> limitsByPrincipal.getOrDefault(scope, Map.of()).get(key));
+      }
+      limitsByKey.putAll(scopeLimits);
+    }
     return Quota.fromLimits(limitsByKey);
   }
 
@@ -185,9 +196,29 @@ public final class AccessRules {
         : Stream.of(grant);
   }
 
+  /** A file's rules are shorter than the stored ones, which have Kafka's meaning. */
+  private static Stream<Grant> addFileImplications(Grant grant) {
+    var permissions = EnumSet.of(grant.permission());
+    if (grant.permission() == Permission.ALTER) {
+      permissions.add(Permission.ALTER_CONFIGS);
+    }
+    if (grant.isDeny()
+        ? grant.permission() == Permission.DESCRIBE_CONFIGS
+        : grant.kind() == ResourceKind.CLUSTER
+            && grant.permission() != Permission.IDEMPOTENT_WRITE) {
+      permissions.addAll(List.of(Permission.DESCRIBE, Permission.DESCRIBE_CONFIGS));
+    }
+    return permissions.stream()
+        .map(permission ->
+            new Grant(permission, grant.kind(), grant.name(), grant.isPrefix(), grant.isDeny()));
+  }
+
   private Stream<Grant> selectGrants(String principal, String scope, Stream<Grant> storedGrants) {
     boolean inheritsAllowRules = scope.equals(principal) || scope.equals(getWildcard(principal));
-    return Stream.concat(grantsByPrincipal.getOrDefault(scope, List.of()).stream(), storedGrants)
+    return Stream.concat(
+            grantsByPrincipal.getOrDefault(scope, List.of()).stream()
+                .flatMap(AccessRules::addFileImplications),
+            storedGrants)
         .filter(grant -> inheritsAllowRules || grant.isDeny());
   }
 

@@ -74,7 +74,7 @@ public final class GrantIndex {
         int mask =
             grant.isDeny()
                 ? grant.permission().getDeniedBits() << DENY_SHIFT
-                : grant.permission().getAllowedBits();
+                : grant.permission().getAllowedBits(grant.kind());
         combinedMask |= mask;
         (grant.isPrefix() ? masksByPrefix : masksByName)
             .merge(grant.name(), mask, (first, second) -> first | second);

@@ -10,9 +10,7 @@ public enum Permission {
   CREATE,
   ALTER,
   DELETE,
-  /** Equivalent to {@link #DESCRIBE}, because the description of a topic has its configuration. */
   DESCRIBE_CONFIGS,
-  /** The part of {@link #ALTER} that changes configurations and quotas. */
   ALTER_CONFIGS,
   /** Kafka's tools grant it to producers. No request needs it. */
   IDEMPOTENT_WRITE,
@@ -25,26 +23,32 @@ public enum Permission {
 
   @SuppressWarnings("EnumOrdinal") // The bits are neither stored nor sent.
   int getBit() {
-    return 1 << (this == DESCRIBE_CONFIGS ? DESCRIBE : this).ordinal();
+    return 1 << ordinal();
   }
 
   /** Returns the bits of the permissions that a deny rule with this one covers. */
   int getDeniedBits() {
-    return getBit() == DESCRIBE.getBit()
-        ? getBit() | READ.getBit() | WRITE.getBit()
-        : getIncludedBits();
-  }
-
-  /** As {@link #getDeniedBits}, for an allow rule. */
-  int getAllowedBits() {
-    return this == IDEMPOTENT_WRITE ? getBit() : getIncludedBits() | DESCRIBE.getBit();
-  }
-
-  private int getIncludedBits() {
     return switch (this) {
       case ALL -> (getBit() << 1) - 1;
+      case DESCRIBE -> getBit() | DESCRIBE_CONFIGS.getBit() | READ.getBit() | WRITE.getBit();
       case ALTER -> getBit() | ALTER_CONFIGS.getBit();
       default -> getBit();
     };
+  }
+
+  /**
+   * As {@link #getDeniedBits}, for an allow rule. It implies what Kafka's does, and on a topic both
+   * descriptions, because every native request starts with a lookup that has the configuration.
+   */
+  int getAllowedBits(ResourceKind kind) {
+    int impliedBits =
+        switch (this) {
+          case ALL -> getBit() - 1;
+          case READ, WRITE, ALTER, DELETE -> DESCRIBE.getBit();
+          case ALTER_CONFIGS -> DESCRIBE_CONFIGS.getBit();
+          case DESCRIBE, CREATE, DESCRIBE_CONFIGS, IDEMPOTENT_WRITE -> 0;
+        };
+    int lookupBits = kind == ResourceKind.TOPIC ? DESCRIBE.getBit() | DESCRIBE_CONFIGS.getBit() : 0;
+    return getBit() | impliedBits | lookupBits;
   }
 }

@@ -3,6 +3,7 @@ package io.seglog.security.policy;
 import com.ongres.scram.common.ScramFunctions;
 import com.ongres.scram.common.ScramMechanism;
 import com.ongres.scram.common.StringPreparation;
+import io.seglog.protocol.SaltedPasswords;
 import io.seglog.protocol.message.AccessCredential;
 import java.security.MessageDigest;
 import java.util.Arrays;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What a broker stores to check a password. The salt and the keys are in Base64. */
 public record ScramVerifier(
     ScramMechanism mechanism, int iterationCount, String salt, String storedKey, String serverKey) {
-  public static final List<String> MECHANISM_NAMES = List.of("SCRAM-SHA-256", "SCRAM-SHA-512");
+  public static final List<String> MECHANISM_NAMES = SaltedPasswords.MECHANISM_NAMES;
   static final int SALT_BYTES = 16;
   private static final int MAX_SALT_BYTES = 256;
 
@@ -53,7 +54,9 @@ public record ScramVerifier(
   }
 
   public boolean matchesPassword(String password) {
-    return isPortable(password)
+    // HMAC pads its key with zeros, so a password would match itself followed by NUL.
+    return !password.isEmpty()
+        && password.indexOf(0) < 0
         && MessageDigest.isEqual(
             decodeBytes(storedKey),
             decodeBytes(
@@ -134,12 +137,7 @@ public record ScramVerifier(
   private static ScramVerifier deriveVerifier(
       ScramMechanism mechanism, int iterationCount, byte[] salt, String password) {
     byte[] saltedPassword =
-        ScramFunctions.saltedPassword(
-            mechanism,
-            StringPreparation.SASL_PREPARATION,
-            password.toCharArray(),
-            salt,
-            iterationCount);
+        SaltedPasswords.deriveKey(mechanism.getName(), password, salt, iterationCount);
     return deriveKeys(mechanism, iterationCount, salt, saltedPassword);
   }
 

@@ -26,6 +26,7 @@ public final class StoredPolicy {
   private volatile AccessVersion state = AccessVersion.getDefaultInstance();
   private volatile boolean loaded;
   private boolean assumed;
+  private volatile boolean expired;
   private volatile Consumer<Set<String>> changeListener = _ -> {};
   private long heapBytes;
   private int tombstoneCount;
@@ -49,6 +50,20 @@ public final class StoredPolicy {
   /** Returns whether this process has a complete copy, or assumes that the policy is empty. */
   public boolean isLoaded() {
     return loaded;
+  }
+
+  /** Returns whether the policy is loaded, and recent enough to admit clients. */
+  public boolean isUsable() {
+    return loaded && !expired;
+  }
+
+  /** An expired policy may lack a revocation. It remains the base of later changes. */
+  public void setExpired(boolean isExpired) {
+    boolean wasUsable = isUsable();
+    expired = isExpired;
+    if (wasUsable && isExpired) {
+      changeListener.accept(Set.of(AccessRules.WILDCARD));
+    }
   }
 
   /** Returns whether the content stems from the registers. Call this on the control loop. */

@@ -92,7 +92,7 @@ public final class AccessService {
 
   /** Returns false while only the administrators of the files may log in. */
   public boolean admitsClients() {
-    return security == null || policy.isLoaded();
+    return security == null || policy.isUsable();
   }
 
   /** Returns whether this broker may have missed a change for several seconds. */

@@ -20,6 +20,7 @@ final class PolicyPoller {
   private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
 
   private static final long LAG_THRESHOLD_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
   private static final long REWRITE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final PolicyPeers peers;
@@ -34,6 +35,9 @@ final class PolicyPoller {
   private boolean checking;
   private boolean rewriting;
 
+  /** When other brokers or the flag last confirmed the copy, in place of an unreadable head. */
+  private long agreedAtNanos;
+
   PolicyPoller(
       PolicyPeers peers, PolicyLoader loader, PolicyRewriter rewriter, ShardFlag usedFlag) {
     this.peers = peers;
@@ -41,6 +45,7 @@ final class PolicyPoller {
     this.rewriter = rewriter;
     this.usedFlag = usedFlag;
     environment = peers.rpc().getEnvironment();
+    agreedAtNanos = environment.clock().getNanoTime() - EXPIRY_NANOS;
   }
 
   boolean isLagging() {
@@ -57,6 +62,7 @@ final class PolicyPoller {
   }
 
   private void pollSources() {
+    updateExpiry();
     if (!loader.isClusterKnown()) {
       return;
     }
@@ -82,6 +88,7 @@ final class PolicyPoller {
           parentFailed = result.isFailure();
           if (result.isSuccess()) {
             loader.recordConfirmation(startNanos - result.getValue());
+            updateExpiry();
           }
         });
   }
@@ -93,34 +100,56 @@ final class PolicyPoller {
     } else if (isRoot && isHeadLost) {
       startRewrite(done -> rewriter.repairRegisters(/* acceptsDataLoss= */ false, done));
     }
-    if (result.isFailure() && !peers.policy().isLoaded()) {
-      // A login needs no shard, also on a broker that starts during an outage.
-      peers.adoptNewestCopy(
-          /* needsMajority= */ true,
-          survey -> {
-            if (survey == PolicyPeers.SurveyResult.UNUSED) {
-              assumeEmptyIfConfirmed(isHeadLost);
-            } else {
-              checking = false;
-            }
-          });
+    if (result.isFailure() && (!peers.policy().isLoaded() || getAgeNanos() > LAG_THRESHOLD_NANOS)) {
+      surveyBrokers();
     } else {
-      checking = false;
+      finishCheck();
     }
   }
 
-  /**
-   * A shard with a quorum is current even beside old disks. If only recovered shards answer and the
-   * head is lost, the operator has accepted the loss of every record of a change.
-   */
-  private void assumeEmptyIfConfirmed(boolean isHeadLost) {
+  /** A login needs no shard, also on a broker that starts during an outage. */
+  private void surveyBrokers() {
+    long startNanos = environment.clock().getNanoTime();
+    peers.adoptNewestCopy(
+        /* needsMajority= */ true,
+        survey -> {
+          // In a large cluster, most of a sample can be on the smaller side of a partition.
+          if (survey != PolicyPeers.SurveyResult.FAILED
+              && peers.policy().isLoaded()
+              && peers.membership().hasLiveMajority()) {
+            agreedAtNanos = startNanos;
+            finishCheck();
+          } else if (survey == PolicyPeers.SurveyResult.UNUSED
+              || (peers.policy().isLoaded() && !peers.isPolicyUsed())) {
+            confirmEmptyPolicy(startNanos);
+          } else {
+            finishCheck();
+          }
+        });
+  }
+
+  /** A shard with a quorum is current even beside old disks, unless it was recovered. */
+  private void confirmEmptyPolicy(long startNanos) {
     usedFlag.readFlag(state -> {
-      checking = false;
-      if (!peers.isPolicyUsed()
-          && (state == ShardFlag.State.UNSET || (state == ShardFlag.State.UNKNOWN && isHeadLost))) {
+      if (!peers.isPolicyUsed() && state == ShardFlag.State.UNSET) {
+        agreedAtNanos = startNanos;
         peers.policy().assumeEmpty();
       }
+      finishCheck();
     });
+  }
+
+  private void finishCheck() {
+    checking = false;
+    updateExpiry();
+  }
+
+  private void updateExpiry() {
+    peers.policy().setExpired(getAgeNanos() >= EXPIRY_NANOS);
+  }
+
+  private long getAgeNanos() {
+    return Math.min(loader.getAgeNanos(), environment.clock().getNanoTime() - agreedAtNanos);
   }
 
   private void startRewrite(Consumer<Consumer<Result<Empty>>> rewrite) {

@@ -48,6 +48,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TokenVerifierTest {
   private static final String CLAIMS = "{'iss':'idp','aud':'seglog','team':'a','exp':1100}";
@@ -97,6 +98,9 @@ class TokenVerifierTest {
         "1100|971|a for PT1S",
         "1100|970|has expired",
         "1100|99999999999999|a for PT8760H",
+        "1100|9223372036854775807|a for PT8760H",
+        "1100|-2305843009213692852|has expired",
+        "1100|1100,'nbf':9223372036854775807|is not valid yet",
         "1100|null|has no exp",
         "1100|'soon'|is not a signed",
         "1100|1100,'nbf':1030|a for PT2M10S",
@@ -181,6 +185,25 @@ class TokenVerifierTest {
     publishKeys(key);
     pollAfterSeconds(5);
     assertThat(cache.getSnapshot().isStale()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'kty':'RSA','e':'AQAB'}",
+        "{'kty':'EC','crv':'other','x':'AA','y':'AA'}",
+        "{'kty':'oct','k':'AA','key_ops':['custom']}",
+        "1"
+      })
+  void followsRotationBesideUnsupportedEntry(String entry) throws JOSEException {
+    ECKey secondKey = createKey("second");
+    String secondEntry =
+        secondKey.toPublicJWK().toString().replace("{", "{'key_ops':['custom','verify'],");
+    publishedText = "{'keys':[%s,%s]}".formatted(entry, secondEntry).replace('\'', '"');
+
+    assertThat(pollAfterSeconds(300)).isTrue();
+    assertThat(describeResult(signToken(secondKey, CLAIMS))).startsWith("a for");
+    assertThat(describeResult(signToken(key, CLAIMS))).contains("is not signed by a key");
   }
 
   @Test

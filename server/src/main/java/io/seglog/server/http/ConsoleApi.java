@@ -146,7 +146,7 @@ final class ConsoleApi {
             result ->
                 callback.accept(
                     result.map(
-                        group -> principal == null ? group : principal.filterRanges(group))));
+                        group -> principal == null ? group : principal.filterTopicNames(group))));
   }
 
   private void queryActivity(Map<String, String> parameters, Consumer<Result<Object>> callback) {

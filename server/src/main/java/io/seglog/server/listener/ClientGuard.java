@@ -1,26 +1,24 @@
 package io.seglog.server.listener;
 
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AbortTransactionRequest;
-import io.seglog.protocol.message.BrokerStatus;
 import io.seglog.protocol.message.ChangeAccessRequest;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.FindOffsetRequest;
 import io.seglog.protocol.message.GroupCommitRequest;
-import io.seglog.protocol.message.GroupDescription;
 import io.seglog.protocol.message.GroupFetchRequest;
 import io.seglog.protocol.message.GroupHeartbeatRequest;
 import io.seglog.protocol.message.GroupListing;
 import io.seglog.protocol.message.GroupName;
-import io.seglog.protocol.message.GroupOffsetsResponse;
 import io.seglog.protocol.message.OpenTransaction;
-import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.TopicOffsets;
 import io.seglog.protocol.message.TransactionListing;
@@ -151,8 +149,15 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
       // A backup has the stored credentials, and an uploaded one decides the names of topics.
       case RESTORE_ACCESS, READ_SHARD_BACKUP, UPLOAD_SHARD_BACKUP ->
           callback.accept(checkPolicy(Permission.ALTER));
-      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS, LIST_CLUSTER_SETTINGS ->
+      case GET_CLUSTER_HEALTH, GET_BROKER_STATUS, DESCRIBE_SHARD_REPLICAS ->
           callback.accept(checkCluster(Permission.DESCRIBE));
+      case LIST_CLUSTER_SETTINGS ->
+          callback.accept(
+              authorizer
+                      .getPrincipal()
+                      .isAllowed(Permission.DESCRIBE_CONFIGS, ResourceKind.CLUSTER, "")
+                  ? Result.DONE
+                  : checkCluster(Permission.DESCRIBE));
       case INITIALIZE_CLUSTER,
           MANAGE_BROKER,
           SEAL_UNCLEANLY,
@@ -168,23 +173,19 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
 
   @Override
   public MessageLite filterResponse(MessageLite response) {
+    Principal principal = authorizer.getPrincipal();
     return switch (response) {
-      case ClusterHealth health -> authorizer.getPrincipal().filterHealth(health);
-      case BrokerStatus status -> authorizer.getPrincipal().filterStalledRanges(status);
-      case GroupListing listing -> authorizer.getPrincipal().filterGroups(listing);
-      case GroupDescription group -> authorizer.getPrincipal().filterRanges(group);
-      case TransactionListing listing -> filterTransactions(listing);
+      // restrictAdmin has filtered it, and keeps the pages of a listing consistent.
+      case OperationResult result -> result;
+      case ClusterHealth health -> principal.filterHealth(health);
+      case GroupListing listing -> principal.filterTopicNames(principal.filterGroups(listing));
+      case TransactionListing listing -> principal.filterTopicNames(filterTransactions(listing));
       case TransactionalIdDescription id ->
-          id.toBuilder().setOpenTransactions(filterTransactions(id.getOpenTransactions())).build();
-      case GroupOffsetsResponse offsets ->
-          offsets.toBuilder()
-              .clearTopics()
-              .addAllTopics(
-                  authorizer
-                      .getPrincipal()
-                      .filterTopics(offsets.getTopicsList(), TopicOffsets::getTopic))
-              .build();
-      default -> response;
+          principal.filterTopicNames(
+              id.toBuilder()
+                  .setOpenTransactions(filterTransactions(id.getOpenTransactions()))
+                  .build());
+      default -> principal.filterTopicNames((Message) response);
     };
   }
 
@@ -248,11 +249,7 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
           ? principal.isAllowed(Permission.DESCRIBE, ResourceKind.CLUSTER, "")
           : principal.isAllowed(
               Permission.DESCRIBE, ResourceKind.TRANSACTIONAL_ID, open.getTransactionalId())) {
-        visible.addTransactions(
-            open.toBuilder()
-                .clearRanges()
-                .addAllRanges(
-                    principal.filterTopics(open.getRangesList(), RangeProducer::getTopicName)));
+        visible.addTransactions(open);
       }
     }
     return visible.build();

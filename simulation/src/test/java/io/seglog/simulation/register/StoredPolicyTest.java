@@ -51,6 +51,29 @@ class StoredPolicyTest {
   }
 
   @Test
+  void expiresOnlyTheCopyOfABrokerThatIsCutOff() {
+    var scenario = new Scenario(9, 1);
+    scenario.applyChange(scenario.brokers.getLast(), setRate("a", RATE));
+    scenario.requireRate(scenario.brokers, "a", RATE, PROPAGATION_LIMIT);
+    List<SimulatedBroker> stopped = scenario.setup.findExclusiveMajority(0);
+    stopped.forEach(broker -> broker.getMachine().cutPower());
+    SimulatedBroker cutOff = scenario.listOthers(stopped).getLast();
+    scenario.setup.isolateBrokers(List.of(cutOff));
+
+    for (int second = 1; second <= 90; second++) {
+      scenario.setup.runSeconds(1);
+      assertThat(scenario.listOthers(stopped))
+          .filteredOn(broker -> !broker.equals(cutOff))
+          .allMatch(broker -> getPolicy(broker).isUsable());
+      if (second < 29 || second > 30) {
+        assertThat(getPolicy(cutOff).isUsable()).as("second %d", second).isEqualTo(second < 29);
+      }
+    }
+    scenario.setup.simulator.getNetwork().healPartitions();
+    scenario.waitForAll(List.of(cutOff), StoredPolicy::isUsable, RegisterCluster.TIMEOUT);
+  }
+
+  @Test
   void keepsEveryChangeOfConcurrentWritersAcrossARestartOfAllBrokers() {
     var scenario = new Scenario(5, 3);
     var results = new ArrayList<Result<Boolean>>();
