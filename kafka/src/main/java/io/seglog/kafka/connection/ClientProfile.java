@@ -16,7 +16,7 @@ import org.apache.kafka.common.requests.RequestHeader;
 
 /**
  * How the client library of one connection behaves, where libraries differ. It derives only from
- * the software name and the API versions, never from the client id. Immutable.
+ * the software name and the format of the requests, never from the client id. Immutable.
  */
 public final class ClientProfile {
   /** The profile of a connection without an ApiVersions request. */
@@ -121,11 +121,14 @@ public final class ClientProfile {
   }
 
   /**
-   * KafkaJS gives the sequences of a failed request to other records, also if it was stored. Only
-   * its request versions tell it from the other unnamed libraries, except kafka-python 2.2.
+   * Returns false if KafkaJS cannot have sent a batch of {@code request}. It writes 0 as a batch's
+   * leader epoch, and Java -1. Only kafka-python 2.2 has the same requests. Like KafkaJS, that has
+   * one batch of a partition in flight.
    */
-  public boolean mayReuseSequences(ProduceRequest request) {
-    return mayBeKafkaJs && request.version() == ClientLibrary.KAFKAJS_PRODUCE_VERSION;
+  public boolean mayBeKafkaJs(ProduceRequest request, int batchLeaderEpoch) {
+    return mayBeKafkaJs
+        && request.version() == ClientLibrary.KAFKAJS_PRODUCE_VERSION
+        && batchLeaderEpoch == 0;
   }
 
   /** kafka-python discards a response that it reads together with the end of the stream. */

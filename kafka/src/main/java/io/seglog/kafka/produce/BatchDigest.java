@@ -10,13 +10,15 @@ import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32C;
 
 /**
- * Identifies the keys, values and headers of a batch. It omits the timestamps, because KafkaJS
- * assigns new ones to each attempt.
+ * Identifies the keys, values and headers of a batch.
  *
+ * @param includesTimestamps false if the producer may be KafkaJS, which renews them for each
+ *     attempt
  * @param recordHashSum a sum with one term for each record, for {@link SendDigests}
  */
-record BatchDigest(int recordCount, ByteString sha256, long recordHashSum) {
-  static BatchDigest computeDigest(BatchView batch) {
+record BatchDigest(
+    int recordCount, ByteString sha256, long recordHashSum, boolean includesTimestamps) {
+  static BatchDigest computeDigest(BatchView batch, boolean includesTimestamps) {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");
@@ -24,11 +26,15 @@ record BatchDigest(int recordCount, ByteString sha256, long recordHashSum) {
       throw new AssertionError("every JVM provides SHA-256", e);
     }
     ByteBuffer keySize = ByteBuffer.allocate(Integer.BYTES);
+    ByteBuffer timestamp = ByteBuffer.allocate(Long.BYTES);
     var checksum = new CRC32C();
     long recordHashSum = 0;
     try (var cursor = new RecordCursor()) {
       cursor.openBatch(batch);
       while (cursor.nextRecord()) {
+        if (includesTimestamps) {
+          digest.update(timestamp.putLong(0, cursor.getCreateTimestamp()).array());
+        }
         // The content starts after the key's length, and includes the lengths of its other fields.
         digest.update(keySize.putInt(0, cursor.getKeySizeBytes()).array());
         ByteBuffer content = RetainedBatchComparison.sliceContent(cursor).nioBuffer();
@@ -40,6 +46,9 @@ record BatchDigest(int recordCount, ByteString sha256, long recordHashSum) {
       }
     }
     return new BatchDigest(
-        batch.getRecordCount(), ByteString.copyFrom(digest.digest()), recordHashSum);
+        batch.getRecordCount(),
+        ByteString.copyFrom(digest.digest()),
+        recordHashSum,
+        includesTimestamps);
   }
 }

@@ -8,8 +8,8 @@ import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.memory.MemoryTree;
 
 /**
- * The idempotent KafkaJS sends that have failed at this broker, each until its producer continues.
- * Thread-safe, because the producer may reconnect to any loop.
+ * The idempotent sends of gateway clients that have failed at this broker, each until its producer
+ * continues. Thread-safe, because the producer may reconnect to any loop.
  */
 public final class FailedSends {
   private static final int MEMORY_BYTES = 4 << 20;

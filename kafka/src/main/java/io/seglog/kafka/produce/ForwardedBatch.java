@@ -80,6 +80,7 @@ final class ForwardedBatch implements KafkaAppendListener {
               ForwardAppend.SequenceReuse.newBuilder()
                   .setFollowsFailedSend(reuse.followsFailedSend())
                   .setRepetition(reuse.repetition())
+                  .setComparesTimestamps(reuse.digest().includesTimestamps())
                   .setFailedSendOffset(reuse.failedSendOffset()));
       case CompletedOffsets completed ->
           request.setCompletedOffsets(
@@ -184,7 +185,7 @@ final class ForwardedBatch implements KafkaAppendListener {
     return switch (request.getDuplicateCheckCase()) {
       case SEQUENCE_REUSE ->
           new SequenceReuse(
-              BatchDigest.computeDigest(batch),
+              BatchDigest.computeDigest(batch, request.getSequenceReuse().getComparesTimestamps()),
               request.getSequenceReuse().getFollowsFailedSend(),
               request.getSequenceReuse().getRepetition(),
               request.getSequenceReuse().getFailedSendOffset());

@@ -105,6 +105,11 @@ final class PartitionAppend {
     return createView().isTransactional();
   }
 
+  /** Reads a valid batch, before its leader has replaced the producer's value. */
+  int readLeaderEpoch() {
+    return createView().getLeaderEpoch();
+  }
+
   /** Valid once the append is submitted. */
   TransactionMode getTransactionMode() {
     return transactionMode;
@@ -116,8 +121,8 @@ final class PartitionAppend {
   }
 
   /** Makes the leader compare the records of a valid batch if its sequence is repeated. */
-  void computeDigest() {
-    digest = BatchDigest.computeDigest(createView());
+  void computeDigest(boolean includesTimestamps) {
+    digest = BatchDigest.computeDigest(createView(), includesTimestamps);
   }
 
   @Nullable BatchDigest getDigest() {
@@ -220,7 +225,7 @@ final class PartitionAppend {
     }
   }
 
-  /** Records that the response fails the KafkaJS send of this batch. */
+  /** Records that the response fails the send of this batch. */
   void recordFailedSend(FailedSends failedSends) {
     if (sequence == null || !(duplicateCheck instanceof SequenceReuse sequenceReuse)) {
       return;

@@ -82,6 +82,7 @@ final class PendingProduce {
   private @Nullable RetriedSend digest;
   private @Nullable TransactionalProducer transactionalProducer;
   private long addedNumber;
+  private boolean mayBeKafkaJs;
   private boolean ownerChecked;
   private boolean outageProbed;
 
@@ -147,7 +148,7 @@ final class PendingProduce {
   }
 
   boolean mayReuseSequences() {
-    return profile.mayReuseSequences(call.getRequest())
+    return profile.usesGateway()
         && expectsResponse()
         && call.getRequest().transactionalId() == null;
   }
@@ -160,13 +161,15 @@ final class PendingProduce {
   /** Takes note of an append whose batch is valid. */
   void addValidBatch(PartitionAppend append) {
     BatchSequence sequence = append.readSequence();
+    mayBeKafkaJs =
+        mayReuseSequences() && profile.mayBeKafkaJs(call.getRequest(), append.readLeaderEpoch());
     if (append.isTransactional()) {
       addTransactionalBatch(append, sequence);
     }
     if (sequence != null) {
       producerId = sequence.producerId();
       if (mayReuseSequences()) {
-        append.computeDigest();
+        append.computeDigest(/* includesTimestamps= */ !mayBeKafkaJs);
       }
     }
   }
@@ -210,11 +213,11 @@ final class PendingProduce {
       // The response may be discarded, and the client would then store the records again.
       return CONNECTION_CLOSING;
     }
-    if (mayReuseSequences() && mayHaveExpiredInPause()) {
+    if (mayBeKafkaJs && mayHaveExpiredInPause()) {
       // KafkaJS has retried it at another gateway, with keyless records in other partitions.
       return EXPIRED_IN_PAUSE;
     }
-    if (producerId != BatchView.NO_PRODUCER_ID) {
+    if (mayBeKafkaJs && producerId != BatchView.NO_PRODUCER_ID) {
       digest = SendDigests.computeDigest(producerId, appends);
     }
     return digest != null && responder.getFailedSends().checkRepartitioned(digest)
@@ -231,21 +234,32 @@ final class PendingProduce {
 
   /**
    * KafkaJS acts on the first error of a response, and rewinds the sequences of all its batches.
+   * The other clients fail single batches.
    */
   void recordSendResult(FailedSends failedSends, RetriedSendAnnouncer announcer) {
-    Errors error =
+    Errors firstError =
         appends.stream()
-            .map(append -> Errors.forCode(append.getResponse().errorCode()))
+            .map(PendingProduce::getError)
             .filter(code -> code != Errors.NONE)
             .findFirst()
             .orElse(Errors.NONE);
-    if (call.isAbandoned() || error.exception() instanceof RetriableException) {
-      if (digest != null && appends.stream().anyMatch(append -> append.getRangeId() != null)) {
-        announcer.addSend(digest, context.createGatewaySelector(call));
-      }
-    } else if (error != Errors.NONE) {
-      appends.forEach(append -> append.recordFailedSend(failedSends));
+    if ((call.isAbandoned() || firstError.exception() instanceof RetriableException)
+        && digest != null
+        && appends.stream().anyMatch(append -> append.getRangeId() != null)) {
+      announcer.addSend(digest, context.createGatewaySelector(call));
     }
+    for (PartitionAppend append : appends) {
+      Errors error = mayBeKafkaJs ? firstError : getError(append);
+      if (!call.isAbandoned()
+          && error != Errors.NONE
+          && !(error.exception() instanceof RetriableException)) {
+        append.recordFailedSend(failedSends);
+      }
+    }
+  }
+
+  private static Errors getError(PartitionAppend append) {
+    return Errors.forCode(append.getResponse().errorCode());
   }
 
   /** Returns for how long this broker may retry a batch that is submitted now. */

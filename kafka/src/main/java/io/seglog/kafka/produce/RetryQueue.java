@@ -483,7 +483,8 @@ final class RetryQueue {
     }
 
     private void handleResendRequest() {
-      if (duplicateCheck instanceof SequenceReuse || group == null) {
+      if ((duplicateCheck instanceof SequenceReuse reuse && reuse.mayBeKafkaJs())
+          || group == null) {
         awaitPredecessor();
         return;
       }

@@ -51,6 +51,7 @@ final class ReusedSequenceComparison {
   private final List<BatchDigest> displacedDigests = new ArrayList<>();
   private Outcome outcome;
   private boolean displacesRemovedBatch;
+  private boolean lacksOriginal;
   private OptionalLong maxReadTimestamp = OptionalLong.empty();
 
   /**
@@ -84,6 +85,11 @@ final class ReusedSequenceComparison {
 
   boolean displacesRemovedBatch() {
     return displacesRemovedBatch;
+  }
+
+  /** Returns whether the overlapped batch is removed, and this leader has no digest of it. */
+  boolean lacksOriginal() {
+    return lacksOriginal;
   }
 
   Outcome getOutcome() {
@@ -147,7 +153,7 @@ final class ReusedSequenceComparison {
       return;
     }
     if (isDisplaced) {
-      BatchDigest storedDigest = BatchDigest.computeDigest(stored);
+      BatchDigest storedDigest = BatchDigest.computeDigest(stored, digest.includesTimestamps());
       if (baseOffset == overlappedOffset && storedDigest.equals(digest)) {
         outcome = Outcome.EQUAL;
         return;
@@ -165,6 +171,10 @@ final class ReusedSequenceComparison {
   private void compareRemovedBatch(long baseOffset) {
     displacesRemovedBatch = true;
     outcome = Outcome.POSSIBLE_COPY;
+    lacksOriginal |=
+        baseOffset == overlappedOffset
+            && committedBatches.stream()
+                .noneMatch(committed -> committed.baseOffset() == baseOffset);
     if (baseOffset == overlappedOffset
         && committedBatches.contains(new CommittedBatch(baseOffset, digest, baseTimestamp))) {
       outcome = Outcome.EQUAL;

@@ -16,4 +16,9 @@ record SequenceReuse(
     BatchDigest digest, boolean followsFailedSend, Repetition repetition, long failedSendOffset)
     implements DuplicateCheck {
   static final long NO_OFFSET = -1;
+
+  /** Any other producer repeats a batch unchanged, and may have several in flight. */
+  boolean mayBeKafkaJs() {
+    return !digest.includesTimestamps();
+  }
 }

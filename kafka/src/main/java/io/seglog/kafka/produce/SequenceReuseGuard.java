@@ -28,12 +28,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends batches to the ranges of one loop, and acknowledges a repeated sequence of idempotent
- * KafkaJS only if its records are the stored ones. Confined to that loop.
+ * Appends batches to the ranges of one loop, and acknowledges a repeated sequence of a gateway
+ * client only if its records are the stored ones. Confined to that loop.
  *
  * <p>KafkaJS rewinds the sequences of every request that fails, also of its stored batches, and the
- * next send takes them. A batch with other records is stored, which restarts the producer's state
- * at its sequence on every replica, and displaces the batch that had the sequence.
+ * next send takes them. kafka-python and Java before 2.4 do so for a batch that fails. A batch with
+ * other records is stored, which restarts the producer's state at its sequence on every replica,
+ * and displaces the batch that had the sequence.
  *
  * <p>A batch that may be a copy fails with an unknown outcome, as in {@link EpochGuard}. That error
  * fails the send, so the producer's next batch {@link SequenceReuse#followsFailedSend}, and can be
@@ -237,7 +238,13 @@ final class SequenceReuseGuard {
         ReusedSequenceComparison comparison) {
       long newestOffset = conflict.retained().getNewestOffset();
       boolean displacesNewest = conflict.overlappedOffset().equals(OptionalLong.of(newestOffset));
-      boolean isEqual = comparison.getOutcome() == Outcome.EQUAL && conflict.isRetry();
+      // Without the original, only the timestamps can show that an unchanged retry is none.
+      boolean isEqual =
+          conflict.isRetry()
+              && (comparison.getOutcome() == Outcome.EQUAL
+                  || (!reuse.mayBeKafkaJs()
+                      && comparison.lacksOriginal()
+                      && !comparison.isNewerThan(conflict.retained())));
       // The batch of a failed send can stand for a new send only while it ends the range.
       boolean mayBeNewSend =
           reuse.repetition() != Repetition.NO_REPETITION

@@ -52,7 +52,7 @@ final class TransactionRetryGuard extends ComparingListener {
     } else if (storedOffset >= range.getCommitOffset()) {
       requestRetry(tag, "the batch with its sequence is still pending");
     } else {
-      BatchDigest digest = BatchDigest.computeDigest(batch);
+      BatchDigest digest = BatchDigest.computeDigest(batch, /* includesTimestamps= */ false);
       loop.getEventLoop().execute(() -> compareBatch(tag, range, key, digest, storedOffset));
     }
   }
@@ -82,7 +82,7 @@ final class TransactionRetryGuard extends ComparingListener {
     stored.wrapBuffer(batches, batches.readerIndex());
     return batches.isReadable()
         && stored.getBaseOffset() == baseOffset
-        && BatchDigest.computeDigest(stored).equals(digest);
+        && BatchDigest.computeDigest(stored, digest.includesTimestamps()).equals(digest);
   }
 
   /** The refusal follows the abort, because an application may commit after a failed send. */

@@ -404,6 +404,12 @@ class GatewayProduceTest {
 
   private static MemoryRecords createIdempotentBatch(int epoch, int sequence, String value) {
     return MemoryRecords.withIdempotentRecords(
-        Compression.NONE, 1, (short) epoch, sequence, new SimpleRecord(1, value.getBytes(UTF_8)));
+        0,
+        Compression.NONE,
+        1,
+        (short) epoch,
+        sequence,
+        /* partitionLeaderEpoch= */ 0,
+        new SimpleRecord(1, value.getBytes(UTF_8)));
   }
 }
