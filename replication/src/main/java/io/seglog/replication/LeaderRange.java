@@ -30,6 +30,12 @@ public interface LeaderRange extends ReadableRange {
   void resolveTransactions(Runnable callback);
 
   /**
+   * Returns whether the last stable offset is held by a transaction that has ended without a
+   * committed marker, or whose outcome is unknown.
+   */
+  boolean isAwaitingMarker();
+
+  /**
    * Fences the producer of a transaction of this range unless that has ended, as its timeout would.
    * Reports the outcome, or a temporary failure.
    */

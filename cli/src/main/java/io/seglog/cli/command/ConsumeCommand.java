@@ -12,6 +12,7 @@ import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Isolation;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.FindOffsetResponse;
 import io.seglog.protocol.message.TopicInfo;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -21,8 +22,13 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -44,6 +50,7 @@ import picocli.CommandLine.Parameters;
     })
 public final class ConsumeCommand implements Callable<Integer> {
   private static final int OUTPUT_BUFFER_SIZE_BYTES = 1 << 16;
+  private static final long MARKER_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   static final class StartOptions {
     @Option(names = "--from-beginning", description = "Starts at the oldest retained record.")
@@ -112,6 +119,9 @@ public final class ConsumeCommand implements Callable<Integer> {
   private int unfinishedRangeCount;
   private long printedCount;
 
+  /** The ranges whose end is held back by a transaction that is not open. */
+  private List<Integer> blockedRangeIndexes = List.of();
+
   public ConsumeCommand(Terminal terminal) {
     this.terminal = terminal;
   }
@@ -124,7 +134,49 @@ public final class ConsumeCommand implements Callable<Integer> {
     } else {
       printAsMember(group, output);
     }
+    if (!blockedRangeIndexes.isEmpty() && printedCount < maxRecordCount) {
+      throw CommandException.createIncompleteOutput(
+          "ranges %s await the marker of a transaction that has ended or whose outcome is unknown"
+              .formatted(blockedRangeIndexes));
+    }
     return 0;
+  }
+
+  /** Returns the offsets for {@code --until-end}. Waits up to {@code --timeout} for markers. */
+  List<Long> findEndOffsets(Admin admin, List<TopicRange> ranges) {
+    long deadlineNanos = System.nanoTime() + options.timeout.toNanos();
+    var endsByRange = new HashMap<TopicRange, FindOffsetResponse>();
+    List<TopicRange> pendingRanges = ranges;
+    while (true) {
+      var searches = new HashMap<TopicRange, CompletableFuture<FindOffsetResponse>>();
+      for (TopicRange range : pendingRanges) {
+        searches.put(
+            range, admin.findOffset(range, ClientMethods.LATEST_TIMESTAMP, getIsolation()));
+      }
+      searches.forEach((range, search) -> endsByRange.put(range, search.join()));
+      pendingRanges = filterRanges(pendingRanges, endsByRange, FindOffsetResponse::getAwaitsMarker);
+      if (pendingRanges.isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+        break;
+      }
+      LockSupport.parkNanos(MARKER_POLL_INTERVAL_NANOS);
+    }
+    blockedRangeIndexes = pendingRanges.stream().map(TopicRange::index).toList();
+    int openRangeCount =
+        filterRanges(ranges, endsByRange, end -> end.getUnstableOffsetCount() > 0).size()
+            - pendingRanges.size();
+    if (openRangeCount > 0) {
+      terminal.printMessage(
+          "Warning: %d ranges end at an open transaction, and their later records are omitted; see: seglog transaction list"
+              .formatted(openRangeCount));
+    }
+    return ranges.stream().map(endsByRange::get).map(FindOffsetResponse::getOffset).toList();
+  }
+
+  private static List<TopicRange> filterRanges(
+      List<TopicRange> ranges,
+      Map<TopicRange, FindOffsetResponse> endsByRange,
+      Predicate<FindOffsetResponse> filter) {
+    return ranges.stream().filter(range -> filter.test(endsByRange.get(range))).toList();
   }
 
   static CommandException createIncompleteOutputException(int rangeCount) {
@@ -141,6 +193,7 @@ public final class ConsumeCommand implements Callable<Integer> {
   }
 
   void writeRecord(ConsumerRecord record, OutputStream output) throws IOException {
+    printedCount++;
     if (options.json) {
       RecordFormatOptions.writeJson(record, output);
     } else {
@@ -194,7 +247,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     List<Long> startOffsets = findStartOffsets(admin, ranges);
     List<Long> endOffsets =
         untilEnd
-            ? TopicRanges.findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP, getIsolation())
+            ? findEndOffsets(admin, ranges)
             : Collections.nCopies(ranges.size(), Long.MAX_VALUE);
     endOffsetsByRange = new long[topic.getRoutesCount()];
     var description = TopicRanges.describeLazily(admin, topicName);
@@ -253,7 +306,6 @@ public final class ConsumeCommand implements Callable<Integer> {
       throws IOException {
     long endOffset = endOffsetsByRange[record.range().index()];
     if (record.offset() < endOffset && printedCount < maxRecordCount) {
-      printedCount++;
       writeRecord(record, output);
     }
     finishRangeAtEnd(consumer, record.range(), record.offset() + 1);

@@ -67,6 +67,8 @@ final class GroupReader {
     TopicInfo topic = client.getAdmin().lookupTopic(command.topicName).join();
     if (command.untilEnd) {
       findEndOffsets(TopicRanges.selectRanges(topic, List.of()));
+      // The search may have waited for a marker.
+      lastProgressNanos = System.nanoTime();
     }
     requiresCommit =
         initialPosition instanceof StartPosition.AtTimestamp
@@ -202,7 +204,8 @@ final class GroupReader {
   private void findEndOffsets(List<TopicRange> ranges) {
     var description = TopicRanges.describeLazily(client.getAdmin(), command.topicName);
     for (TopicRanges.Bounds bounds :
-        TopicRanges.findBounds(client.getAdmin(), ranges, command.getIsolation())) {
+        TopicRanges.findBounds(
+            client.getAdmin(), ranges, () -> command.findEndOffsets(client.getAdmin(), ranges))) {
       long endOffset = TopicRanges.findRecordEnd(description, bounds.range(), bounds.endOffset());
       if (bounds.startOffset() < endOffset) {
         endOffsets.put(new TopicRange(command.topicName, bounds.range()), endOffset);

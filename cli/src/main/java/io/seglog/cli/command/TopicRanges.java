@@ -39,12 +39,14 @@ final class TopicRanges {
   }
 
   static List<Bounds> findBounds(Admin admin, List<TopicRange> ranges) {
-    return findBounds(admin, ranges, Isolation.READ_UNCOMMITTED);
+    return findBounds(
+        admin, ranges, () -> findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP));
   }
 
-  static List<Bounds> findBounds(Admin admin, List<TopicRange> ranges, Isolation isolation) {
+  static List<Bounds> findBounds(
+      Admin admin, List<TopicRange> ranges, Supplier<List<Long>> endSearch) {
     List<Long> startOffsets = findOffsets(admin, ranges, ClientMethods.EARLIEST_TIMESTAMP);
-    List<Long> endOffsets = findOffsets(admin, ranges, ClientMethods.LATEST_TIMESTAMP, isolation);
+    List<Long> endOffsets = endSearch.get();
     return IntStream.range(0, ranges.size())
         .mapToObj(i -> new Bounds(ranges.get(i).index(), startOffsets.get(i), endOffsets.get(i)))
         .toList();

@@ -179,6 +179,16 @@ final class RangeLeaderStateMachine extends RangeView {
   }
 
   @Override
+  public boolean isAwaitingMarker() {
+    long stableOffset = getLastStableOffset();
+    return participant != null
+        && stableOffset < getCommitOffset()
+        && participant.getOpenTransactions().stream()
+            .takeWhile(open -> open.getTransaction().getFirstOffset() <= stableOffset)
+            .noneMatch(open -> open.getWatch().getOutcome() == TransactionOutcome.TRANSACTION_OPEN);
+  }
+
+  @Override
   public void abortTransaction(TransactionKey key, Consumer<Result<TransactionOutcome>> callback) {
     getOrCreateParticipant().abortTransaction(key, callback);
   }

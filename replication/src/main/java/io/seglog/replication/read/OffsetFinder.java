@@ -46,12 +46,7 @@ final class OffsetFinder {
       confirmEndOffset(
           range,
           isolation,
-          result ->
-              callback.accept(
-                  result.map(offset ->
-                      createResponse(offset, NO_TIMESTAMP).toBuilder()
-                          .setStartOffset(range.getStartOffset())
-                          .build())));
+          result -> callback.accept(result.map(offset -> describeEnd(range, isolation, offset))));
     } else if (timestamp == ClientMethods.EARLIEST_TIMESTAMP) {
       locator.listFirstSegment(
           ListSegments.newBuilder().setRange(range.getRangeId().toKey()),
@@ -115,6 +110,18 @@ final class OffsetFinder {
                 isolation == Isolation.READ_COMMITTED
                     ? Math.min(offset, range.getLastStableOffset())
                     : offset)));
+  }
+
+  private static FindOffsetResponse describeEnd(
+      LeaderRange range, Isolation isolation, long endOffset) {
+    FindOffsetResponse.Builder response =
+        createResponse(endOffset, NO_TIMESTAMP).toBuilder().setStartOffset(range.getStartOffset());
+    if (isolation == Isolation.READ_COMMITTED) {
+      response
+          .setUnstableOffsetCount(range.getCommitOffset() - range.getLastStableOffset())
+          .setAwaitsMarker(range.isAwaitingMarker());
+    }
+    return response.build();
   }
 
   private static FindOffsetResponse createResponse(long offset, long timestamp) {
