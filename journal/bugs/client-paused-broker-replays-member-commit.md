@@ -14,4 +14,4 @@
 
 **Cost:** For 2 s after a pause of 1.5 s or more, a member's commit on a new connection may have to be repeated if its library is sarama or sends no ApiVersions. In that time, sarama's other requests on new connections count as possibly late, like those on old ones.
 
-**Test:** `DelayedGroupRequestTest.refusesMemberCommitThatWaitedInPausedBroker` and `refusesMemberCommitThatIsFirstRequestOfEarlierConnection` failed without the fix.
+**Test:** `DelayedGroupRequestTest.refusesMemberCommitThatWaitedInPausedBroker` and `refusesMemberCommitThatIsFirstRequestOfEarlierConnection` failed without the fix. `refusesMemberCommitThatProxyDelaysWithItsConnection` is expected to fail.

@@ -10,7 +10,7 @@
 
 **Fix:** From command version 6, an initial offset is stored below the pending ones. A commit replaces it, and after an abort it stays.
 
-**Failed attempts:** Skipping a pending range was rejected on paper: after an abort, the range would lack the offset that the command has reported.
+**Failed attempts:** Skipping a pending range was rejected on paper: after an abort, the range would lack the offset that the command has reported. So was refusing a full reset or a deletion during an open transaction: it replaces the pending offset as on Kafka, which equals running it just after the commit, and it is the only repair of a lost outcome.
 
 **Cost:** None.
 

@@ -87,6 +87,12 @@ public final class OffsetSession {
   /** Whether the shard may still apply a write that has not succeeded. The next write fences it. */
   private boolean isWriteUnresolved;
 
+  /**
+   * Whether the shard had no capacity for the last write, so that the entry may be empty. Any write
+   * lets the shard evict such an entry, which fences the session, so one is sent only at the close.
+   */
+  private boolean isLastWriteRefused;
+
   /** The value of {@code hasMembers} that the shard is known to hold, or null. */
   private @Nullable Boolean confirmedHasMembers;
 
@@ -310,6 +316,11 @@ public final class OffsetSession {
   /** Lets the offsets expire. Commits that are already queued still complete. */
   public void close() {
     refreshTimer.cancel();
+    if (isLastWriteRefused) {
+      isLastWriteRefused = false;
+      isRefreshDue = true;
+      sendTask.requestRun();
+    }
   }
 
   private void startRefreshing(long retentionMillis) {
@@ -345,6 +356,7 @@ public final class OffsetSession {
     }
     List<PendingOffsets> pendingOffsets =
         commits.stream().flatMap(commit -> commit.pendingOffsets().stream()).toList();
+    boolean needsNextWrite = isWriteUnresolved || isRefreshDue;
     Operation request = createRequest(changes.values(), startChanges, pendingOffsets);
     boolean sentHasMembers = hasMembers;
     if (!Objects.equals(confirmedHasMembers, hasMembers)) {
@@ -358,6 +370,11 @@ public final class OffsetSession {
         result -> {
           isRequestInFlight = false;
           sendTask.requestRun();
+          if (request.hasCommitOffsets()) {
+            // The router reports this code only if no attempt may have taken effect.
+            isLastWriteRefused = result.hasErrorCode(ErrorCode.RANGE_UNAVAILABLE);
+            isWriteUnresolved = !isLastWriteRefused || needsNextWrite;
+          }
           starts.endWrite(result.map(OperationResult::getGroupOffsets));
           if (result.isSuccess()) {
             changes.values().forEach(this::confirmOffset);

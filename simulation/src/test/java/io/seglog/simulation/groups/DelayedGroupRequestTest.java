@@ -146,6 +146,19 @@ class DelayedGroupRequestTest {
   }
 
   @Test
+  @ExpectedToFail("it equals the commit of a member that has reconnected to commit a lower offset")
+  void refusesMemberCommitThatProxyDelaysWithItsConnection() {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    OffsetCommitRequestData delayed = member.createCommit(TOPIC, 5);
+    assertThat(member.commitOffset(TOPIC, 10)).isEqualTo(Errors.NONE);
+
+    deliverRequest(connectWithoutName(cluster.getCoordinator()), delayed, 8);
+
+    assertThat(cluster.fetchOffsets(TOPIC)).containsExactly(10L);
+  }
+
+  @Test
   void keepsLastOfMemberCommitsThatWaitedInOnePause() {
     var member = new ClassicMember(cluster, JAVA, TOPIC);
     member.takeRanges(TOPIC, 1);
