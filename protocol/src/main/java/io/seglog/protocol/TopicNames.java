@@ -15,12 +15,13 @@ public final class TopicNames {
   public static final int MAX_LENGTH = 249;
   private static final Pattern LEGAL_NAME = Pattern.compile("[A-Za-z0-9._-]{1," + MAX_LENGTH + "}");
 
-  private static final String RECOVERED_PREFIX = "recovered-";
+  public static final String RECOVERED_PREFIX = "recovered-";
 
   /** Release 0.4 gave names without a suffix, or with a positive one. They hash like any name. */
   private static final Pattern RECOVERED_NAME =
       Pattern.compile(
-          RECOVERED_PREFIX + "(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})-0+");
+          RECOVERED_PREFIX
+              + "(\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})(?:(-0+)|-\\d+)?");
 
   private TopicNames() {}
 
@@ -44,11 +45,16 @@ public final class TopicNames {
             .formatted(Failures.quoteText(name), MAX_LENGTH));
   }
 
+  /** Returns whether a shard recovery of any release can have generated {@code name}. */
+  public static boolean isRecoveredName(String name) {
+    return name.startsWith(RECOVERED_PREFIX) && RECOVERED_NAME.matcher(name).matches();
+  }
+
   /** Returns a hash in [0, Integer.MAX_VALUE]. Stored data depends on this function. */
   public static int hashName(String name) {
     if (name.startsWith(RECOVERED_PREFIX)) {
       Matcher matcher = RECOVERED_NAME.matcher(name);
-      if (matcher.matches()) {
+      if (matcher.matches() && matcher.group(2) != null) {
         UUID id = UUID.fromString(matcher.group(1));
         return new TopicId(id.getMostSignificantBits(), id.getLeastSignificantBits()).getNameHash();
       }

@@ -3,6 +3,7 @@ package io.seglog.security;
 import static io.seglog.security.policy.ResourceKind.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.TopicId;
 import io.seglog.security.policy.AccessRules;
 import io.seglog.security.policy.Grant;
 import io.seglog.security.policy.GrantIndex;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GrantIndexTest {
   @Test
@@ -40,6 +43,28 @@ class GrantIndexTest {
             .isEqualTo(!matches.isEmpty() && matches.stream().noneMatch(Grant::isDeny));
       }
     }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "allow a read topic *, true",
+    "allow a read topic *; deny a write topic secret, true",
+    "allow a read topic *; deny a read topic secret, false",
+    "allow a read topic *; deny a read topic pay.*, false",
+    "allow a read topic re*, false",
+    "allow a read topic recovered-*; deny a read topic secret, true",
+    "allow a read topic recovered-*; deny a read topic *, false"
+  })
+  void allowsTopicOfUnknownNameOnlyByEveryNameOrByItsGeneratedOne(String rules, boolean expected) {
+    var index =
+        new GrantIndex(
+            Stream.of(rules.split("; "))
+                .flatMap(line -> AccessRules.parseRule(List.of(line.split(" "))).stream())
+                .toList());
+    String name = "recovered-" + new TopicId(1, 2);
+
+    assertThat(index.isAllowed(Permission.READ, TOPIC, name + "-0")).isEqualTo(expected);
+    assertThat(index.isAllowed(Permission.READ, TOPIC, name)).isEqualTo(expected);
   }
 
   @Test

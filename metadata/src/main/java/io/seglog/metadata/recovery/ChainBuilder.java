@@ -17,8 +17,15 @@ final class ChainBuilder {
    * @param mayLag the source may lack more than the last moments of the lost log
    * @param mayHideSegments the missing directories may hold a segment of which nothing is known
    * @param mayMissMoves a replica that the source lists may be absent because a repair moved it
+   * @param missedRecoveryCount how many recoveries can have followed the source
+   * @param previousFirstEpoch the first epoch of the last of those
    */
-  record Findings(boolean mayLag, boolean mayHideSegments, boolean mayMissMoves) {}
+  record Findings(
+      boolean mayLag,
+      boolean mayHideSegments,
+      boolean mayMissMoves,
+      int missedRecoveryCount,
+      int previousFirstEpoch) {}
 
   private static final long GAP_SIZE = Segments.MAX_RECORD_COUNT;
 
@@ -42,7 +49,9 @@ final class ChainBuilder {
 
   /** Call it once. {@code topicFirstEpoch} precedes the epoch of every segment. */
   Chain buildChain(int topicFirstEpoch) {
-    Optional<SegmentInfo> active = evidence.findActiveSegment(findings.mayLag());
+    // The seal of an active segment leaves at most one gap.
+    Optional<SegmentInfo> active =
+        evidence.findActiveSegment(findings.mayLag()).filter(_ -> countMissedGaps() == 0);
     List<SegmentInfo> selected = evidence.selectSegments(active.isEmpty());
     long minEndOffset = active.isPresent() ? source.endOffset() : evidence.findMaxBaseOffset();
     List<SegmentInfo> segments =
@@ -69,11 +78,22 @@ final class ChainBuilder {
     if (active.isEmpty()) {
       // A trim can precede the seal, so the lost records may reach beyond every replica.
       startOffset = Math.min(startOffset, endOffset);
-      fillOffsets(endOffset + (gapAdded ? GAP_SIZE : 0), lastEpochLimit);
+      int gapCount = countMissedGaps() + (gapAdded ? 1 : 0);
+      gapAdded = gapCount > 0;
+      fillOffsets(endOffset + gapCount * GAP_SIZE, lastEpochLimit);
     }
     sealed.replaceAll(
         segment -> lists.correctReplicas(segment, evidence.listCopies(segment.getEpoch())));
     return new Chain(startOffset, sealed, endOffset, active);
+  }
+
+  /** Only a later segment shows the gap of a recovery, which consumers cross without one. */
+  private int countMissedGaps() {
+    return evidence
+            .streamCopies()
+            .anyMatch(copy -> copy.replica().getEpoch() >= findings.previousFirstEpoch())
+        ? 0
+        : findings.missedRecoveryCount();
   }
 
   /**

@@ -46,7 +46,8 @@ public final class ShardRebuilder {
   /**
    * The inputs beside the source and the inventory.
    *
-   * @param shard the shard's id and interval, and the number of the new generation
+   * @param shard the shard's id and interval, the number of the new generation, and the first epoch
+   *     of the previous one
    * @param storages data directories that count as missing unless the inventory has them
    * @param outdatedStorages restored directories, which count as missing beside their replicas
    */
@@ -102,7 +103,11 @@ public final class ShardRebuilder {
     // No survivor can prove that it received the last commit, which may have opened a segment.
     var findings =
         new ChainBuilder.Findings(
-            mayLag, lists.missingStorages().size() >= MIN_COPY_COUNT, source.mayLag());
+            mayLag,
+            lists.missingStorages().size() >= MIN_COPY_COUNT,
+            source.mayLag(),
+            countMissedRecoveries(),
+            inputs.shard().getFirstEpoch());
     generation.setLeavesGaps(findings.mayHideSegments() || state.hasPendingGaps());
     topics.forEach(topic -> rebuildTopic(topic, findings));
     report
@@ -169,6 +174,14 @@ public final class ShardRebuilder {
             .reduce(RecoveredState.findMaxEpoch(state), Math::max);
     int generationCount = inputs.shard().getGeneration() - state.getGeneration().getNumber();
     return Math.addExact(maxEpoch, Math.multiplyExact(generationCount, EPOCH_MARGIN));
+  }
+
+  /** Returns an upper bound, because a failed attempt can use a number without a first epoch. */
+  private int countMissedRecoveries() {
+    ShardGeneration known = state.getGeneration();
+    return inputs.shard().getFirstEpoch() > known.getFirstEpoch()
+        ? inputs.shard().getGeneration() - known.getNumber() - 1
+        : 0;
   }
 
   private int countRanges(Topic topic) {

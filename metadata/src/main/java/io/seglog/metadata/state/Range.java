@@ -1,6 +1,7 @@
 package io.seglog.metadata.state;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.Segments;
 import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CompactionState;
@@ -268,9 +269,11 @@ public final class Range {
     List<SegmentInfo> segments = streamSegments(request).limit(limit + 1L).toList();
     var page = SegmentPage.newBuilder();
     if (chain != null) {
-      // The start offset can lie in the gap that followed a deleted segment.
-      if (startOffset < chain.getBaseOffset(0)) {
-        page.addGapEndOffsets(chain.getBaseOffset(0));
+      // The first segment can follow the gap of a deleted one, and one more for each recovery.
+      long baseOffset = chain.getBaseOffset(0);
+      long gapCount = Math.ceilDiv(baseOffset - startOffset, Segments.MAX_RECORD_COUNT);
+      for (long index = gapCount - 1; index >= 0; index--) {
+        page.addGapEndOffsets(baseOffset - index * Segments.MAX_RECORD_COUNT);
       }
       page.addAllGapEndOffsets(chain.listGapEndOffsets());
     }

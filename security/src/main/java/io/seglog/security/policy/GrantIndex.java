@@ -1,5 +1,6 @@
 package io.seglog.security.policy;
 
+import io.seglog.protocol.TopicNames;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -19,8 +20,18 @@ public final class GrantIndex {
   private final List<Grant> grants;
   private final Map<ResourceKind, KindIndex> indexesByKind = new EnumMap<>(ResourceKind.class);
 
+  /** The rules that are written for the names that a shard recovery generates. */
+  private final KindIndex recoveredTopicIndex;
+
   public GrantIndex(List<Grant> grants) {
     this.grants = grants;
+    recoveredTopicIndex =
+        new KindIndex(
+            grants.stream()
+                .filter(grant ->
+                    grant.kind() == ResourceKind.TOPIC
+                        && grant.name().startsWith(TopicNames.RECOVERED_PREFIX))
+                .toList());
     for (ResourceKind kind : ResourceKind.values()) {
       indexesByKind.put(
           kind, new KindIndex(grants.stream().filter(grant -> grant.kind() == kind).toList()));
@@ -33,6 +44,12 @@ public final class GrantIndex {
 
   /** With an empty {@code name}, returns whether every resource of the kind is allowed. */
   public boolean isAllowed(Permission permission, ResourceKind kind, String name) {
+    if (kind == ResourceKind.TOPIC
+        && TopicNames.isRecoveredName(name)
+        && (recoveredTopicIndex.findMask(name) & permission.getBit()) == 0) {
+      // The rules for its real name, which is unknown, must not lapse.
+      return isAllowed(permission, kind, "");
+    }
     KindIndex index = Objects.requireNonNull(indexesByKind.get(kind));
     int mask = index.findMask(name) | (name.isEmpty() ? index.deniedMask : 0);
     if (permission == Permission.CREATE

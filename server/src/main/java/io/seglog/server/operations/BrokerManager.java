@@ -227,7 +227,14 @@ record BrokerManager(
 
   /** The start of the removal disconnects the last producers, whose batches must be stored. */
   private void completeRemoval(Command command, Member member, BrokerStatus status) {
-    if (status.getHasProducerBacklog()) {
+    if (status.getUnlistedReplicaCount() > 0) {
+      reportProgress(
+          command,
+          status,
+          describeRemainingWork(
+              "%d replicas from before a shard recovery to check. Those that remain have records that no shard serves, and the broker's log names them. Keep the broker, or give those records up with: seglog shard resume-cleanup ID --delete-unlisted"
+                  .formatted(status.getUnlistedReplicaCount())));
+    } else if (status.getHasProducerBacklog()) {
       reportProgress(command, status, PRODUCER_BACKLOG);
     } else {
       membership.removeEmptiedMember(

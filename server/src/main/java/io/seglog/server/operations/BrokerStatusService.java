@@ -51,8 +51,27 @@ record BrokerStatusService(
           Result.ofFailure(
               ErrorCode.UNREACHABLE,
               "another broker now has the address of broker " + request.getBrokerId()));
-      return;
+    } else if (request.getStartsRemoval()) {
+      UnlistedReplicas.checkReplicas(
+          broker,
+          count -> {
+            if (count == 0) {
+              applyState(request, callback);
+            } else {
+              getLocalStatus(
+                  List.of(),
+                  result ->
+                      callback.accept(
+                          result.map(status ->
+                              status.toBuilder().setUnlistedReplicaCount(count).build())));
+            }
+          });
+    } else {
+      applyState(request, callback);
     }
+  }
+
+  private void applyState(SetBrokerStateRequest request, Consumer<Result<BrokerStatus>> callback) {
     localState.setState(
         request, Result.forwardFailure(callback, _ -> getLocalStatus(List.of(), callback)));
   }

@@ -3,6 +3,7 @@ package io.seglog.simulation.coordinator;
 import static io.seglog.simulation.coordinator.WireProducer.startProducer;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
@@ -26,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions across the recovery of shards from backups that predate their outcomes. */
 class TransactionRecoveryTest {
@@ -128,6 +130,28 @@ class TransactionRecoveryTest {
     assertThat(committed.endTransaction(true)).isEqualTo(NONE);
     assertThat(cluster.readCommittedValues(TOPIC)).containsExactly("committed", "open", "later");
     assertThat(cluster.fetchOffset(TOPIC, true)).contains(7L);
+  }
+
+  @Test
+  @ExpectedToFail("the remaining acceptor cannot tell a commit that it missed from none")
+  void keepsCommitThatOnlyTwoRecoveredAcceptorsHad() {
+    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_2);
+    TransactionKey key = producer.getFirstTransaction();
+    sendValues(producer, "committed");
+    ShardBackup first = readBackup(topicShardId);
+    ShardBackup second = readBackup((topicShardId + 1) % 3);
+    List<SimulatedBroker> absent = listVoters(getShard((topicShardId + 2) % 3)).toList();
+    absent.forEach(broker -> broker.getMachine().killProcess());
+    producer.closeConnections();
+    cluster.shards.runSeconds(5);
+    // A failure of these steps must not pass for the expected one.
+    assumeThat(producer.endTransaction(true)).isEqualTo(NONE);
+    cluster.shards.runSeconds(15);
+    absent.forEach(SimulatedBroker::startIfStopped);
+
+    recoverShards(first, second);
+
+    assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED);
   }
 
   @Test

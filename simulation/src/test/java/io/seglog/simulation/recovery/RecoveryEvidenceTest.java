@@ -1,25 +1,36 @@
 package io.seglog.simulation.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
+import io.seglog.groups.query.LagReader;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.Segments;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.DescribeClusterResponse;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.GroupTopic;
+import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRecoveryReport;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicSummary;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One clock, an old source and a short list of lost disks justify no deletion. */
 class RecoveryEvidenceTest {
@@ -128,6 +139,84 @@ class RecoveryEvidenceTest {
                 .getShardsCount())
         .isEqualTo(4);
     fixture.verifyAllRecords();
+  }
+
+  @Test
+  void continuesAfterGapOfRecoveryThatBackupPredates() {
+    var fixture = new RecoveryFixture(SEED, 5);
+    fixture.createTopic(TOPIC, 1, Map.of("segment.ms", "1000"));
+    fixture.appendRecords(TOPIC, 1, 3);
+    fixture.runSeconds(5);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    List<SimulatedBroker> absent = fixture.listMajority();
+    absent.forEach(broker -> broker.getMachine().killProcess());
+    fixture.runSeconds(15);
+    assertThat(fixture.recoverShard().getReport().getGapRangeCount()).isOne();
+    absent.forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
+
+    recoverFromBackup(fixture, backup);
+
+    // A consumer has crossed the first gap.
+    fixture.appendRecords(TOPIC, 1, 1);
+    assertThat(List.copyOf(fixture.acknowledgedIds.keySet()).getLast().offset())
+        .isGreaterThanOrEqualTo(3L + Segments.MAX_RECORD_COUNT);
+    fixture.verifyAllRecords();
+  }
+
+  @Test
+  void countsNoLagInConsecutiveGapsOfEmptyRange() {
+    var fixture = new RecoveryFixture(SEED, 5);
+    TopicKey topicId = fixture.createTopic(TOPIC, 1, Map.of()).getTopicId();
+    for (int count = 0; count < 2; count++) {
+      List<SimulatedBroker> absent = fixture.listMajority();
+      absent.forEach(broker -> broker.getMachine().killProcess());
+      fixture.runSeconds(15);
+      assertThat(fixture.recoverShard().getReport().getGapRangeCount()).isOne();
+      absent.forEach(SimulatedBroker::startIfStopped);
+      fixture.awaitHealth();
+    }
+    fixture.appendRecords(TOPIC, 1, 3);
+    var listing =
+        ListSegments.newBuilder().setRange(TopicId.fromKey(topicId).getRangeId(0).toKey());
+
+    SegmentPage page =
+        fixture
+            .submitOperation(Operation.newBuilder().setListSegments(listing))
+            .getValue()
+            .getSegmentPage();
+
+    assertThat(LagReader.countLag(page, OptionalLong.of(0), 2L * Segments.MAX_RECORD_COUNT + 3))
+        .isEqualTo(3);
+    fixture.verifyAllRecords();
+  }
+
+  @Test
+  @ExpectedToFail("no data directory stores the name or the range count of a topic")
+  void keepsNameAndRangeCountOfLaterTopicAfterRestarts() {
+    var fixture = new RecoveryFixture(SEED, 3);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.createTopic(TOPIC, 2, Map.of());
+    fixture.appendRecords(TOPIC, 1, 1);
+
+    recoverFromBackup(fixture, backup);
+
+    assertThat(fixture.listTopics())
+        .extracting(TopicSummary::getName, TopicSummary::getRangeCount)
+        .containsExactly(tuple(TOPIC, 2));
+  }
+
+  @Test
+  @ExpectedToFail("a deleted topic and one whose records have all expired leave the same disks")
+  void revivesNoTopicThatWasDeletedAfterBackup() {
+    var fixture = new RecoveryFixture(SEED, 3);
+    fixture.createTopic(TOPIC, 1, Map.of());
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+
+    recoverFromBackup(fixture, backup);
+
+    assertThat(fixture.listTopics()).isEmpty();
   }
 
   private static ShardRecoveryReport recoverFromBackup(
