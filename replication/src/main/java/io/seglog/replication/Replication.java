@@ -21,6 +21,7 @@ import io.seglog.replication.leader.LeaderTable;
 import io.seglog.replication.leader.RecentSeals;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.producer.LostMarkers;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.recovery.ProducerCheckpoints;
 import io.seglog.replication.recovery.Recoveries;
@@ -45,6 +46,7 @@ public final class Replication {
 
   private final PeerContext context;
   private final FollowerReplicas followers;
+  private final LostMarkers lostMarkers;
   private final Recoveries recoveries;
   private final LeaderTable leaders;
   private final UncleanSegmentRebuilder uncleanRebuilder;
@@ -53,9 +55,14 @@ public final class Replication {
   public Replication(DataLoopContext loop, Host host, Disk disk, BrokerTenants brokerTenants) {
     context = PeerContext.create(loop, brokerTenants);
     followers = new FollowerReplicas(context, localReplicas);
+    lostMarkers = new LostMarkers(context.getEventLoop(), this::getResolver);
     recoveries =
         new Recoveries(
-            context, followers, new ProducerCheckpoints(context, host, disk), this::fenceSegment);
+            context,
+            followers,
+            new ProducerCheckpoints(context, host, disk),
+            lostMarkers,
+            this::fenceSegment);
     leaders = new LeaderTable(context, followers, recoveries);
     uncleanRebuilder =
         new UncleanSegmentRebuilder(recoveries, new ReplicaChecker(loop, localReplicas));
@@ -83,6 +90,14 @@ public final class Replication {
   /** Starts to serve coordinators, and to end the transactions of the led ranges. */
   public void serveTransactions(TransactionResolver resolver) {
     leaders.getParticipants().startService(resolver);
+  }
+
+  private TransactionResolver getResolver() {
+    return leaders.getParticipants().getResolver();
+  }
+
+  public LostMarkers getLostMarkers() {
+    return lostMarkers;
   }
 
   public RangeLeaders getRangeLeaders() {

@@ -90,7 +90,11 @@ public record DataLoop(
     var checker = new ReplicaChecker(context, replication.getActiveReplicas());
     var segmentReader =
         new SegmentReader(
-            context, replication.getActiveReplicas(), checker, broker.repairThrottles().outbound());
+            context,
+            replication.getActiveReplicas(),
+            checker,
+            broker.repairThrottles().outbound(),
+            replication.getLostMarkers());
     var reader =
         new RangeReadService(
             context, replication.getRangeLeaders(), replication.getActiveReplicas(), segmentReader);

@@ -110,7 +110,11 @@ class ForgedTransactionTest extends SecuredClusterTest {
     assertThat(sendRequest(other, createPlainProduce(victim, topic, 0))).containsOnly(Errors.NONE);
 
     assertThat(sendRequest(owner, createProduce(victim, topic, 0, "real", /* isVersion2= */ true)))
-        .containsOnly(Errors.INVALID_TXN_STATE);
+        .containsOnly(Errors.NONE);
+
+    assertThat(sendRequest(owner, createEnd(victim, /* commits= */ true, /* isVersion2= */ true)))
+        .containsOnly(Errors.NONE);
+    assertThat(readTopic(topic)).endsWith("\nreal\n");
   }
 
   private static List<Request> listRequests(Identity forged, String topic, int sequence) {

@@ -115,25 +115,38 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
                         .formatted(sender.epoch())));
   }
 
-  /** InitProducerId. Returns the producer's first number. */
-  Transition<Long> initializeProducer(
-      @Nullable TransactionalProducer expected, int timeoutMillis, long requestId) {
+  /**
+   * InitProducerId. Returns the owner's first number. A request without an expected epoch may be a
+   * late one of the current owner, so it fences only the owner that its connection knows.
+   */
+  Transition<NumberCheck> initializeProducer(
+      @Nullable TransactionalProducer expected,
+      long connectionNumber,
+      int timeoutMillis,
+      long requestId) {
+    long ownerNumber = record.getOwnerNumber();
+    Result<NumberCheck> repetition = Result.ofValue(new NumberCheck(true, ownerNumber));
     if (record.getRequestId() == requestId) {
-      return keepState(Result.ofValue(record.getOwnerNumber()));
+      return keepState(repetition);
+    }
+    if (expected == null
+        && !record.getIsExpired()
+        && connectionNumber != ownerNumber
+        && connectionNumber != NumberCheck.ANY_NUMBER) {
+      return keepState(Result.ofValue(new NumberCheck(false, ownerNumber)));
     }
     boolean continuesProducer = expected != null && !record.getIsExpired();
     if (expected != null && continuesProducer && checkOwner(expected).isFailure()) {
       return keepState(
-          isPreviousOwner(expected)
-              ? Result.ofValue(record.getOwnerNumber())
-              : Result.ofFailure(createFencedFailure(expected)));
+          isPreviousOwner(expected) ? repetition : Result.ofFailure(createFencedFailure(expected)));
     }
     TransactionalIdRecord.Builder next =
         fenceOwner(continuesProducer)
             .setTimeoutMillis(timeoutMillis)
             .setRequestId(requestId)
             .clearIsExpired();
-    return new Transition<>(withRecord(next), Result.ofValue(next.getOwnerNumber()));
+    return new Transition<>(
+        withRecord(next), Result.ofValue(new NumberCheck(true, next.getOwnerNumber())));
   }
 
   /** AddPartitionsToTxn, or AddOffsetsToTxn if there is a {@code group}. */

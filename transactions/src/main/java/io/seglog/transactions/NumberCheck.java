@@ -8,4 +8,7 @@ package io.seglog.transactions;
 public record NumberCheck(boolean isApplied, long nextNumber) {
   /** The number of a connection that has none. */
   public static final long NO_NUMBER = -1;
+
+  /** With this number, InitProducerId fences any owner. */
+  public static final long ANY_NUMBER = -2;
 }

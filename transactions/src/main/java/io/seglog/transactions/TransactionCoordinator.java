@@ -118,7 +118,8 @@ public final class TransactionCoordinator {
   }
 
   /**
-   * Creates the id or fences its producer. An invalid timeout fails with {@code INVALID_CONFIG}.
+   * Creates the id or fences its producer, and reports the first number of its owner. An invalid
+   * timeout fails with {@code INVALID_CONFIG}.
    *
    * @param expected the identity that the producer has had so far (KIP-360)
    * @param account the principal toward whose quota a new id counts
@@ -127,8 +128,9 @@ public final class TransactionCoordinator {
       String transactionalId,
       int timeoutMillis,
       @Nullable TransactionalProducer expected,
+      long connectionNumber,
       String account,
-      Consumer<Result<TransactionalProducer>> callback) {
+      Consumer<Result<NumberCheck>> callback) {
     Result<Empty> validation =
         validateId(transactionalId).flatMap(_ -> checkTimeout(timeoutMillis));
     if (validation.isFailure()) {
@@ -138,13 +140,11 @@ public final class TransactionCoordinator {
     RandomGenerator random = rpc.getEnvironment().random();
     long firstNumber = random.nextLong(FIRST_LOW_BOUND) * TransactionNumbers.EPOCH_COUNT;
     long requestId = random.nextLong() | 1;
-    ids.<Long>createOrUpdateState(
+    ids.createOrUpdateState(
         IdState.createState(transactionalId, firstNumber, timeoutMillis, requestId),
         account,
-        state -> state.initializeProducer(expected, timeoutMillis, requestId),
-        result ->
-            callback.accept(
-                result.map(number -> TransactionalProducer.ofNumber(transactionalId, number))));
+        state -> state.initializeProducer(expected, connectionNumber, timeoutMillis, requestId),
+        callback);
   }
 
   /** Marks a version 1 transaction as begun, and records its ranges and {@code group}. */

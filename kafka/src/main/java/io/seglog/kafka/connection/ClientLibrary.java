@@ -29,6 +29,7 @@ enum ClientLibrary {
 
   static final int KAFKAJS_API_VERSIONS_VERSION = 2;
   static final int KAFKAJS_PRODUCE_VERSION = 7;
+  static final int KAFKAJS_TRANSACTION_VERSION = 1;
   static final int KAFKAJS_FIND_COORDINATOR_VERSION = 2;
 
   private static final String KAFKA_PYTHON_NAME = "kafka-python";

@@ -166,9 +166,23 @@ public final class ClientProfile {
 
   // Transactions
 
-  /** KafkaJS repeats no AddOffsetsToTxn, TxnOffsetCommit or EndTxn, and then stays unusable. */
-  public boolean failsOnRetriableTransactionError() {
-    return mayBeKafkaJs && usesGateway();
+  /**
+   * KafkaJS repeats no AddOffsetsToTxn, TxnOffsetCommit or EndTxn, and then stays unusable. This
+   * must be false for a client that repeats EndTxn, whose late copy could then end its next
+   * transaction. Java 2.0 to 2.3 has the same versions, but starts every connection with
+   * ApiVersions.
+   */
+  public boolean failsOnRetriableTransactionError(short requestVersion) {
+    return requestVersion == ClientLibrary.KAFKAJS_TRANSACTION_VERSION
+        && (equals(DEFAULT) || library == KAFKAJS_BOOTSTRAP || library == KAFKAJS_MEMBER);
+  }
+
+  /**
+   * Java before 2.0.1 fails for good if TxnOffsetCommit gets COORDINATOR_LOAD_IN_PROGRESS
+   * (KAFKA-9656). sarama needs that error, because it reconnects after the other retriable ones.
+   */
+  public boolean failsOnLoadingOffsetCoordinator(short txnOffsetCommitVersion) {
+    return txnOffsetCommitVersion <= 1 && library == UNNAMED && !equals(DEFAULT);
   }
 
   // Fetch

@@ -35,6 +35,7 @@ final class TransactionOffsetHandler {
   private final TxnOffsetCommitRequestData request;
   private final TransactionalProducer producer;
   private final NumberedRequest admission;
+  private final long addedNumber;
 
   /** The register's last answer. */
   private PendingOffsets transaction = PendingOffsets.getDefaultInstance();
@@ -46,6 +47,7 @@ final class TransactionOffsetHandler {
     producer =
         new TransactionalProducer(
             request.transactionalId(), request.producerId(), request.producerEpoch());
+    addedNumber = ConnectionNumbers.getAddedNumber(call, producer);
     admission =
         new NumberedRequest(
             context,
@@ -71,6 +73,10 @@ final class TransactionOffsetHandler {
             callback,
             answer -> {
               transaction = answer.transaction();
+              // KafkaJS keeps its connection after a timeout, so an open one proves nothing.
+              if (transaction.getTransaction().getNumber() != addedNumber) {
+                admission.disableRepetition();
+              }
               callback.accept(Result.ofValue(answer.toNumberCheck()));
             }));
   }
@@ -82,7 +88,7 @@ final class TransactionOffsetHandler {
     GroupCommitRequest commit = createCommit(request, transaction);
     context.<Result<GroupOffsetsResponse>>callControlLoop(
         respond -> {
-          if (profile.failsOnRetriableTransactionError()) {
+          if (profile.failsOnRetriableTransactionError(call.getVersion())) {
             new CoordinatorRetries<GroupOffsetsResponse>(
                     groups,
                     done -> groups.commitOffsets(commit, done),
@@ -98,7 +104,7 @@ final class TransactionOffsetHandler {
   }
 
   private void sendResponse(Result<GroupOffsetsResponse> result) {
-    call.sendResponse(createResponse(request, result));
+    call.sendResponse(createResponse(result));
   }
 
   private static boolean isRetryable(Result<GroupOffsetsResponse> result) {
@@ -139,8 +145,7 @@ final class TransactionOffsetHandler {
     return commit.build();
   }
 
-  private static ApiMessage createResponse(
-      TxnOffsetCommitRequestData request, Result<GroupOffsetsResponse> result) {
+  private ApiMessage createResponse(Result<GroupOffsetsResponse> result) {
     var response = new TxnOffsetCommitResponseData();
     for (var topic : request.topics()) {
       TopicOffsets outcome =
@@ -163,8 +168,7 @@ final class TransactionOffsetHandler {
     return response;
   }
 
-  private static Errors selectError(
-      TopicOffsets outcome, TxnOffsetCommitRequestPartition partition) {
+  private Errors selectError(TopicOffsets outcome, TxnOffsetCommitRequestPartition partition) {
     if (!OffsetCommitHandler.isValidMetadata(partition.committedMetadata())) {
       return Errors.OFFSET_METADATA_TOO_LARGE;
     }
@@ -173,7 +177,15 @@ final class TransactionOffsetHandler {
           KafkaErrors.toTransactionError(outcome.getFailure(), /* knowsProducerFenced= */ false);
       // A producer aborts after this error, and would fail for good after the others.
       case STALE_MEMBER_EPOCH, REBALANCE_IN_PROGRESS -> Errors.ILLEGAL_GENERATION;
-      default -> OffsetCommitHandler.getError(outcome, partition.partitionIndex());
+      default -> {
+        Errors error = OffsetCommitHandler.getError(outcome, partition.partitionIndex());
+        yield error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                && call.getConnection()
+                    .getProfile()
+                    .failsOnLoadingOffsetCoordinator(call.getVersion())
+            ? Errors.COORDINATOR_NOT_AVAILABLE
+            : error;
+      }
     };
   }
 }

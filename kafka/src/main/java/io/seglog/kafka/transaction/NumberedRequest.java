@@ -36,7 +36,7 @@ public final class NumberedRequest {
   private final long startNanos;
   private final boolean isRetriedByBroker;
   private long number;
-  private boolean hasTakenExpectedNumber;
+  private boolean mayRepeat = true;
 
   /** {@code callback} gets the connection's next number. */
   public NumberedRequest(
@@ -51,12 +51,18 @@ public final class NumberedRequest {
     this.attempt = attempt;
     this.callback = callback;
     startNanos = context.getNanoTime();
-    isRetriedByBroker = call.getConnection().getProfile().failsOnRetriableTransactionError();
+    isRetriedByBroker =
+        call.getConnection().getProfile().failsOnRetriableTransactionError(call.getVersion());
     number = ConnectionNumbers.getNumbers(call).getNumber(key);
   }
 
   public void sendRequest() {
     attempt.runAttempt(number, this::handleResult);
+  }
+
+  /** Leaves the repetition after the next mismatch to the client. */
+  public void disableRepetition() {
+    mayRepeat = false;
   }
 
   private void handleResult(Result<NumberCheck> result) {
@@ -73,11 +79,15 @@ public final class NumberedRequest {
       return;
     }
     number = result.getValue().nextNumber();
-    ConnectionNumbers.getNumbers(call).setNumber(key, number);
+    ConnectionNumbers numbers = ConnectionNumbers.getNumbers(call);
     if (result.getValue().isApplied()) {
+      numbers.setNumber(key, number);
       callback.accept(Result.ofValue(number));
-    } else if (mayRetry && !hasTakenExpectedNumber) {
-      hasTakenExpectedNumber = true;
+      return;
+    }
+    numbers.awaitRepetition(key, number, context.getNanoTime());
+    if (mayRetry && mayRepeat) {
+      mayRepeat = false;
       sendRequest();
     } else {
       callback.accept(Result.ofFailure(MISMATCH));

@@ -10,6 +10,7 @@ import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Failure;
 import io.seglog.security.TopicAuthorizer;
+import io.seglog.transactions.NumberCheck;
 import io.seglog.transactions.TransactionCoordinator;
 import io.seglog.transactions.TransactionalProducer;
 import java.util.Map;
@@ -68,26 +69,45 @@ public record TransactionHandler(AdapterContext context) {
     TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
     String account =
         authorizer == null ? RegisterClient.NO_ACCOUNT : authorizer.getPrincipal().getName();
-    context.<Result<TransactionalProducer>>callControlLoop(
-        done ->
-            getCoordinator()
-                .initializeProducer(id, request.transactionTimeoutMs(), expected, account, done),
-        result -> {
-          if (result.isFailure()) {
-            Errors error =
-                KafkaErrors.toTransactionError(
-                    result.getFailure(), call.getVersion() >= FIRST_FENCED_INITIALIZATION_VERSION);
-            sendFailure(call, error, result.getFailure());
-            return;
-          }
-          TransactionalProducer producer = result.getValue();
-          ConnectionNumbers.getNumbers(call)
-              .setNumber(ConnectionNumbers.Key.ofProducer(producer), producer.computeNumber());
-          call.sendResponse(
-              new InitProducerIdResponseData()
-                  .setProducerId(producer.producerId())
-                  .setProducerEpoch(producer.epoch()));
-        });
+    // sarama fails for good at the error that asks for a repetition of this request.
+    boolean isRepeatable = call.getConnection().getProfile().handlesAllRetries();
+    new NumberedRequest(
+            context,
+            call,
+            ConnectionNumbers.Key.ofOwner(id),
+            (number, callback) ->
+                context.callControlLoop(
+                    done ->
+                        getCoordinator()
+                            .initializeProducer(
+                                id,
+                                request.transactionTimeoutMs(),
+                                expected,
+                                isRepeatable ? number : NumberCheck.ANY_NUMBER,
+                                account,
+                                done),
+                    callback),
+            result ->
+                sendIdentity(
+                    call, result.map(number -> TransactionalProducer.ofNumber(id, number))))
+        .sendRequest();
+  }
+
+  private static void sendIdentity(KafkaCall<?> call, Result<TransactionalProducer> result) {
+    if (result.isFailure()) {
+      Errors error =
+          KafkaErrors.toTransactionError(
+              result.getFailure(), call.getVersion() >= FIRST_FENCED_INITIALIZATION_VERSION);
+      sendFailure(call, error, result.getFailure());
+      return;
+    }
+    TransactionalProducer producer = result.getValue();
+    ConnectionNumbers.getNumbers(call)
+        .setNumber(ConnectionNumbers.Key.ofProducer(producer), producer.computeNumber());
+    call.sendResponse(
+        new InitProducerIdResponseData()
+            .setProducerId(producer.producerId())
+            .setProducerEpoch(producer.epoch()));
   }
 
   private void addGroup(KafkaCall<AddOffsetsToTxnRequest> call) {
@@ -102,7 +122,10 @@ public record TransactionHandler(AdapterContext context) {
             getCoordinator()
                 .beginTransaction(
                     producer, number, /* rangeIndexesByTopic= */ Map.of(), request.groupId(), done),
-        _ -> new AddOffsetsToTxnResponseData());
+        number -> {
+          ConnectionNumbers.getNumbers(call).setAddedNumber(producer, number);
+          return new AddOffsetsToTxnResponseData();
+        });
   }
 
   private void endTransaction(KafkaCall<EndTxnRequest> call) {

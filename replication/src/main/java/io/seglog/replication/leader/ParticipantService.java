@@ -115,7 +115,7 @@ public final class ParticipantService {
     context.peers().ticker().addTask(this::onTick);
   }
 
-  TransactionResolver getResolver() {
+  public TransactionResolver getResolver() {
     return requireNonNull(resolver);
   }
 

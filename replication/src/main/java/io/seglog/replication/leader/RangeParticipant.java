@@ -354,7 +354,13 @@ final class RangeParticipant {
     if (refusal == null && !batch.isTransactional()) {
       return segment.tryAppendRecords(batch, sequenceHeader, options, listener, tag);
     }
-    if (refusal == null) {
+    // Only plain batches of another client, or long ended transactions, can have left a sequence.
+    boolean restartsSequence =
+        latest == null
+            && batch.getBaseSequence() == 0
+            && table.findTransaction(sequenceHeader.getProducerId()) == null
+            && segment.getProducers().hasProducer(sequenceHeader.getProducerId());
+    if (refusal == null && !restartsSequence) {
       refusal =
           TransactionValidator.validateSequence(
               sequenceHeader, options.transactionMode(), open, segment.getProducers());
@@ -382,13 +388,15 @@ final class RangeParticipant {
     }
     segment.getProducers().setTransactions(table);
     // A batch after a gap would let a transaction commit without the missing records.
-    boolean isTaken =
-        segment.tryAppendRecords(
-            batch,
-            sequenceHeader,
-            options.withOrder(options.order(), AppendOptions.GapPolicy.REFUSE),
-            listener,
-            tag);
+    AppendOptions strict = options.withOrder(options.order(), AppendOptions.GapPolicy.REFUSE);
+    if (restartsSequence) {
+      long newestOffset = segment.getProducers().getNewestOffset(sequenceHeader.getProducerId());
+      strict =
+          strict
+              .withRecordCheck(AppendOptions.RecordCheck.EVERY_BATCH)
+              .withVerdict(newestOffset, /* isNewBatch= */ true);
+    }
+    boolean isTaken = segment.tryAppendRecords(batch, sequenceHeader, strict, listener, tag);
     Transaction opened = table.findTransaction(producerId);
     if (opened != null && opened.isOpen() && !openByProducer.containsKey(producerId)) {
       var _ = trackTransaction(opened);

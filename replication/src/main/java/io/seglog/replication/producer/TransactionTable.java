@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * need not be committed. Times are seconds on any monotonic clock.
  */
 public final class TransactionTable {
+  /** An abort that is listed only because the transaction's marker may be lost. */
+  record GuessedAbort(AbortedInterval interval, long number) {}
+
   /** Limit on the transactional producer ids of one range. */
   public static final int MAX_ENTRY_COUNT = 32_768;
 
@@ -51,6 +55,7 @@ public final class TransactionTable {
   private final Queue<Transaction> ended = new ArrayDeque<>(0);
 
   private final List<AbortedInterval> aborts;
+  private final List<GuessedAbort> guessedAborts = new ArrayList<>(0);
   private final long sealedAbortEndOffset;
   private long endOffset;
 
@@ -96,6 +101,15 @@ public final class TransactionTable {
     return aborts;
   }
 
+  List<GuessedAbort> getGuessedAborts() {
+    return guessedAborts;
+  }
+
+  /** Only a scan may call this, before anything has used {@link #getAborts}. */
+  void removeAborts(Set<AbortedInterval> committed) {
+    aborts.removeIf(committed::contains);
+  }
+
   /** Returns an offset from which on {@link #getAborts} has all aborts. */
   public long getSealedAbortEndOffset() {
     return sealedAbortEndOffset;
@@ -129,6 +143,7 @@ public final class TransactionTable {
         && transaction.producerEpoch != batch.getProducerEpoch()) {
       // Its marker was lost with a damaged part of a segment. Hiding its records is the safe guess.
       endTransaction(transaction, /* isAborted= */ true, batch.getBaseOffset(), nowSeconds);
+      addGuessedAbort(transaction, batch.getBaseOffset());
     }
     if (transaction == null || !transaction.isOpen()) {
       transaction = openTransaction(batch, nowSeconds);
@@ -283,7 +298,16 @@ public final class TransactionTable {
               aborts.size(), index -> aborts.get(index).getMarkerOffset() > gapOffset),
           AbortedIntervals.createInterval(
               transaction.producerId, transaction.firstOffset, gapOffset));
+      addGuessedAbort(transaction, gapOffset);
     }
+  }
+
+  private void addGuessedAbort(Transaction transaction, long markerOffset) {
+    guessedAborts.add(
+        new GuessedAbort(
+            AbortedIntervals.createInterval(
+                transaction.producerId, transaction.firstOffset, markerOffset),
+            transaction.number));
   }
 
   private Transaction removeFirstEnded() {

@@ -14,6 +14,7 @@ import io.seglog.protocol.message.AbortedInterval;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ReadSegmentRequest;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.producer.LostMarkers;
 import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
@@ -43,13 +44,15 @@ public final class AbortScanner {
 
   private final EventLoop eventLoop;
   private final SegmentReader reader;
+  private final LostMarkers lostMarkers;
   private final ConcurrencyLimiter limiter;
   private final LongAdder scannedBytes;
   private final LruCache<ScanKey, List<AbortedInterval>> abortsByScan;
   private final Map<ScanKey, List<Consumer<Result<List<AbortedInterval>>>>> waitersByScan =
       new HashMap<>();
 
-  AbortScanner(Environment environment, SegmentReader reader) {
+  AbortScanner(Environment environment, SegmentReader reader, LostMarkers lostMarkers) {
+    this.lostMarkers = lostMarkers;
     this.reader = reader;
     eventLoop = environment.eventLoop();
     limiter = new ConcurrencyLimiter(eventLoop, MAX_RUNNING_SCAN_COUNT);
@@ -125,7 +128,7 @@ public final class AbortScanner {
     }
   }
 
-  /** Counts a transaction as aborted if an unclean seal may have lost its abort marker. */
+  /** A transaction whose marker may be lost counts as aborted, unless its register has a commit. */
   private final class Scan {
     private final SegmentId segmentId;
     private final SegmentInfo segment;
@@ -152,7 +155,8 @@ public final class AbortScanner {
           table.recordGap(segment.getEndOffset());
         }
         table.abortOpenBatchesBeforeGaps();
-        callback.accept(Result.ofValue(table.getAborts()));
+        lostMarkers.restoreCommits(
+            table, result -> callback.accept(result.map(_ -> table.getAborts())));
         return;
       }
       var request =

@@ -19,6 +19,7 @@ import io.seglog.protocol.record.SparseBatchWriter;
 import io.seglog.replication.ActiveReplicas;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.RepairThrottle;
+import io.seglog.replication.producer.LostMarkers;
 import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.metrics.RequestMetrics;
 import io.seglog.runtime.rpc.ChannelGuard;
@@ -65,14 +66,15 @@ public final class SegmentReader {
       DataLoopContext context,
       ActiveReplicas activeReplicas,
       ReplicaChecker checker,
-      RepairThrottle repairThrottle) {
+      RepairThrottle repairThrottle,
+      LostMarkers lostMarkers) {
     this.context = context;
     this.activeReplicas = activeReplicas;
     this.repairThrottle = repairThrottle;
     localReader = new LocalReplicaReader(context.store(), activeReplicas, checker);
     penalties = new TimeoutPenalties(context.environment().eventLoop());
     relay = new BrokerRelay(context.rpc(), context.membership());
-    abortScanner = new AbortScanner(context.environment(), this);
+    abortScanner = new AbortScanner(context.environment(), this, lostMarkers);
     failoverCounter =
         context
             .environment()

@@ -397,7 +397,9 @@ final class RecoveryAttempt {
 
   private void ensureSecondCopy(Seal.Builder seal, ProducerTable producers) {
     if (unclean) {
-      completeUncleanSeal(seal, producers);
+      recoveries.lostMarkers.restoreCommits(
+          producers.getTransactions(),
+          Result.forwardFailure(callback, _ -> completeUncleanSeal(seal, producers)));
       return;
     }
     new SecondCopy(

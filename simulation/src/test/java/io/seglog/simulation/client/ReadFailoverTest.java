@@ -84,6 +84,7 @@ class ReadFailoverTest {
             context.placement()),
         activeReplicas,
         new ReplicaChecker(context, activeReplicas),
-        broker.context().repairThrottles().outbound());
+        broker.context().repairThrottles().outbound(),
+        loop.replication().getLostMarkers());
   }
 }

@@ -9,19 +9,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.Isolation;
+import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A batch gets the outcome of the transaction that has sent it, or is not stored. */
 final class LateBatchTest {
@@ -159,6 +170,33 @@ final class LateBatchTest {
   }
 
   @Test
+  void formerLeaderRefusesBatchOfNextTransactionRetryably() {
+    SimulatedKafkaClient connection = commitOnNewConnection("first");
+    cluster.simulator.runFor(Duration.ofMillis(50));
+    SimulatedBroker leader = probe.getLeader();
+    // This is an addition that has reached only the next leader.
+    cluster.changeRecord(
+        producer.id,
+        record ->
+            record
+                .setBegunNumber(record.getCurrentNumber())
+                .addRangeHashes(TransactionNumbers.computeRangeHash(TOPIC, 0)));
+    cluster
+        .simulator
+        .getNetwork()
+        .partitionHosts(
+            List.of(leader.getMachine().getHostName()),
+            cluster.shards.cluster.getBrokers().stream()
+                .filter(broker -> !broker.equals(leader))
+                .map(broker -> broker.getMachine().getHostName())
+                .toList());
+
+    ApiMessage request = producer.createProduceRequest(TOPIC, "second");
+    assertThat(callApi(connection, request, producer.getProduceVersion()).exception())
+        .isInstanceOf(RetriableException.class);
+  }
+
+  @Test
   void refusesBatchOfRangeThatWideTransactionHasNotAdded() {
     int rangeCount = 1100;
     probe.<TopicInfo>callAdmin(
@@ -187,6 +225,51 @@ final class LateBatchTest {
 
     assertThat(producer.endTransaction(false)).isEqualTo(NONE);
     assertThat(producer.sendValue(TOPIC, "added")).isEqualTo(NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a register read per batch could tell that the open transaction has ended",
+      withExceptions = AssertionError.class)
+  void refusesBatchWithoutAdditionBeforeMarkerOfPreviousTransaction() {
+    assertThat(producer.sendValue(TOPIC, "committed")).isEqualTo(NONE);
+    // This is a commit whose notice is lost.
+    cluster.changeRecord(
+        producer.id,
+        record ->
+            record.setCurrentNumber(record.getCurrentNumber() + 1).clearRangeBitmapsByTopicHash());
+
+    assertThat(producer.produceValue(TOPIC, "not added")).isEqualTo(INVALID_TXN_STATE);
+  }
+
+  @ParameterizedTest(name = "protocol={0}, epoch={1}")
+  @CsvSource({"VERSION_1, 0", "VERSION_1, 9", "VERSION_2, 0", "VERSION_2, 9"})
+  void plainBatchWithItsProducerIdDoesNotBlockTransaction(Protocol protocol, short epoch) {
+    WireProducer owner = WireProducer.startProducer(cluster, "owner", protocol);
+    var plain =
+        ((ProduceRequestData) owner.createProduceRequest(TOPIC, "")).setTransactionalId(null);
+    plain
+        .topicData()
+        .iterator()
+        .next()
+        .partitionData()
+        .getFirst()
+        .setRecords(
+            MemoryRecords.withIdempotentRecords(
+                Compression.NONE,
+                owner.producerId,
+                epoch,
+                0,
+                new SimpleRecord(1, "plain".getBytes(StandardCharsets.UTF_8))));
+    assertThat(ProducerRequests.readError(cluster.callOnce(probe.getLeader(), plain, 11)))
+        .isEqualTo(NONE);
+
+    assertThat(owner.sendValue(TOPIC, "first")).isEqualTo(NONE);
+    probe.sealSegment(/* moves= */ true);
+    assertThat(owner.sendValue(TOPIC, "second")).isEqualTo(NONE);
+
+    assertThat(owner.endTransaction(true)).isEqualTo(NONE);
+    probe.verifyCommittedValues(List.of("plain", "first", "second"));
   }
 
   /** Returns the connection to the leader that has sent the batch. */

@@ -10,12 +10,16 @@ import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.DelayedRequest;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A version 1 request names no transaction, but must affect only its own. */
 final class LateVersion1RequestTest {
@@ -36,6 +40,69 @@ final class LateVersion1RequestTest {
 
     assertThat(producer.endTransaction(false)).isEqualTo(NONE);
     probe.verifyCommittedValues(List.of("committed"));
+  }
+
+  /** Java 2.0 to 2.3 has the ApiVersions version of KafkaJS, and kafka-python 2.2 may send none. */
+  @ParameterizedTest
+  @CsvSource({"unnamed, 1", "kafkajs, 2"})
+  void lateCommitOfUnnamedClientLeavesNextTransactionOpen(String softwareName, int version) {
+    assertThat(producer.sendValue(probe.topic, "committed")).isEqualTo(NONE);
+    SimulatedKafkaClient abandoned = cluster.connect(cluster.drawBroker(), softwareName);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(producer.sendValue(probe.topic, "aborted")).isEqualTo(NONE);
+
+    abandoned.callApi(producer.createEndRequest(true), version);
+
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    probe.verifyCommittedValues(List.of("committed"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "old sarama sends the requests of KafkaJS, for which the broker repeats EndTxn",
+      withExceptions = AssertionError.class)
+  void lateCommitWithoutHandshakeLeavesNextTransactionOpen() {
+    lateCommitOfUnnamedClientLeavesNextTransactionOpen("kafkajs", 1);
+  }
+
+  @Test
+  void lateInitializationDoesNotFenceItsOwnProducer() {
+    var restarted = new WireProducer(cluster, producer.id, Protocol.VERSION_1);
+    restarted.delaysRequest = restarted.delayedRequests::isEmpty;
+    assertThat(restarted.initialize(60_000)).isEqualTo(NONE);
+    assertThat(restarted.sendValue(probe.topic, "committed")).isEqualTo(NONE);
+
+    restarted.delayedRequests.getFirst().deliverRequest();
+    cluster.shards.runSeconds(1);
+
+    assertThat(restarted.endTransaction(true)).isEqualTo(NONE);
+  }
+
+  @Test
+  void asksSaramaForNoRepetitionOfInitialization() {
+    SimulatedKafkaClient connection = cluster.connect(cluster.drawBroker(), "sarama");
+    var restarted = new ProducerRequests(producer.id, Protocol.VERSION_1);
+
+    assertThat(
+            ProducerRequests.readError(connection.callApi(restarted.createInitRequest(60_000), 4)))
+        .isEqualTo(NONE);
+  }
+
+  @Test
+  void fencesMoreIdsAtOnceThanConnectionRemembers() {
+    var pending = new ArrayList<ProducerRequests>();
+    for (int index = 0; index < 150; index++) {
+      pending.add(new ProducerRequests("id" + index, Protocol.VERSION_1));
+      cluster.callOnce(cluster.drawBroker(), pending.getLast().createInitRequest(60_000), 4);
+    }
+    SimulatedKafkaClient admin = cluster.connect(cluster.drawBroker(), SimulatedKafkaClient.JAVA);
+
+    for (int round = 0; round < 6; round++) {
+      pending.removeIf(
+          id -> ProducerRequests.readError(admin.callApi(id.createInitRequest(60_000), 4)) == NONE);
+    }
+
+    assertThat(pending).isEmpty();
   }
 
   @Test
@@ -142,7 +209,7 @@ final class LateVersion1RequestTest {
     SimulatedBroker gateway = cluster.drawBroker();
     SimulatedKafkaClient connection = cluster.connect(gateway, "kafkajs");
     isolateFromBrokers(gateway);
-    connection.sendRequest(kafkaJs.createOffsetRequest(probe.topic, 1), 3);
+    connection.sendRequest(kafkaJs.createOffsetRequest(probe.topic, 1), 1);
     cluster.shards.runSeconds(1);
     connection.close();
 
@@ -151,6 +218,36 @@ final class LateVersion1RequestTest {
 
     assertThat(kafkaJs.endTransaction(true)).isEqualTo(NONE);
     assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @Test
+  void lateOffsetsOnOpenConnectionToFormerGatewayDoNotJoinNextTransaction() {
+    WireProducer kafkaJs = WireProducer.startProducer(cluster, "kafkajs", Protocol.KAFKAJS);
+    SimulatedKafkaClient former = cluster.connect(cluster.drawBroker(), "kafkajs");
+    former.callApi(kafkaJs.createAddGroupRequest(), 1);
+    assertThat(kafkaJs.endTransaction(false)).isEqualTo(NONE);
+    assertThat(kafkaJs.sendOffset(probe.topic, 2)).isEqualTo(NONE);
+
+    former.callApi(kafkaJs.createOffsetRequest(probe.topic, 9), 1);
+
+    assertThat(kafkaJs.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @Test
+  void asksOldestJavaProducerForRepetitionByErrorThatItRetries() {
+    assertThat(producer.sendOffset(probe.topic, 1)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+    SimulatedKafkaClient connection =
+        cluster.connect(findGroupCoordinator(), SimulatedKafkaClient.AIOKAFKA);
+
+    for (Errors expected : List.of(Errors.COORDINATOR_NOT_AVAILABLE, NONE)) {
+      assertThat(
+              ProducerRequests.readError(
+                  connection.callApi(producer.createOffsetRequest(probe.topic, 2), 0)))
+          .isEqualTo(expected);
+    }
   }
 
   @Test

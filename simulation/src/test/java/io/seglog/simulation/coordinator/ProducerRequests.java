@@ -130,7 +130,12 @@ class ProducerRequests {
 
   /** Returns the version of TxnOffsetCommit and EndTxn. */
   int getEndVersion() {
-    return protocol == Protocol.VERSION_2 ? 5 : 3;
+    return protocol == Protocol.VERSION_2 ? 5 : selectVersion(3);
+  }
+
+  /** KafkaJS sends version 1 of every request to a coordinator. */
+  int selectVersion(int otherVersion) {
+    return protocol == Protocol.KAFKAJS ? 1 : otherVersion;
   }
 
   void setIdentity(long newProducerId, short newEpoch) {

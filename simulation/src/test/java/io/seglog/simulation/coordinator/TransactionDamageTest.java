@@ -104,12 +104,29 @@ final class TransactionDamageTest {
     var patterns = new ArrayList<>(List.of(Unpooled.wrappedBuffer(FIRST_VALUE)));
     if (losesMarker) {
       patterns.add(encodeControl(ControlRecord.Type.COMMIT, number));
-      expected.clear();
     }
 
     loseBatches(patterns);
     assertThat(producer.initialize(60_000)).isEqualTo(NONE);
     writeTransaction(producer, "next", /* commits= */ true);
+
+    probe.verifyCommittedValues(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void showsCommitThatLosesItsMarker(boolean isSealed) throws IOException {
+    WireProducer producer = startProducer(Protocol.VERSION_2);
+    writeTransaction(producer, "first aborted" + PADDING, /* commits= */ false);
+    long number = producer.getFirstTransaction().getNumber();
+    writeTransaction(producer, "first committed" + PADDING, /* commits= */ true);
+    writeTransaction(producer, "second committed" + PADDING, /* commits= */ true);
+    writeUnlistedAborts();
+    if (isSealed) {
+      probe.sealSegment(/* moves= */ false);
+    }
+
+    loseBatches(List.of(encodeControl(ControlRecord.Type.COMMIT, number)));
 
     probe.verifyCommittedValues(expected);
   }

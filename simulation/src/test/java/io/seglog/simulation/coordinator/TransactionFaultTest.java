@@ -10,10 +10,11 @@ import io.seglog.metadata.register.RegisterClient;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.TransactionalIdRecord;
 import io.seglog.runtime.config.Settings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
-import io.seglog.transactions.TransactionalProducer;
+import io.seglog.transactions.NumberCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -138,7 +139,7 @@ class TransactionFaultTest {
 
     assertThat(createIdsUntilRefusal(cluster, "alice")).isBetween(30, 40);
     assertThat(createIdsUntilRefusal(cluster, "bob")).isBetween(30, 40);
-    assertThat(initializeId(cluster, "alice-0", "alice").isSuccess()).isTrue();
+    assertThat(initializeId(cluster, "alice-0", "alice").getValue().isApplied()).isTrue();
     assertThat(createIdsUntilRefusal(cluster, RegisterClient.NO_ACCOUNT)).isBetween(40, 60);
 
     assertThat(new WireProducer(cluster, "new", Protocol.VERSION_2).initialize(1000))
@@ -149,7 +150,7 @@ class TransactionFaultTest {
 
   private static int createIdsUntilRefusal(TransactionCluster cluster, String account) {
     for (int count = 0; ; count++) {
-      Result<TransactionalProducer> result = initializeId(cluster, account + "-" + count, account);
+      Result<NumberCheck> result = initializeId(cluster, account + "-" + count, account);
       if (result.isFailure()) {
         assertThat(result.getFailure().getCode()).isEqualTo(ErrorCode.STORAGE_QUOTA_EXCEEDED);
         return count;
@@ -157,9 +158,17 @@ class TransactionFaultTest {
     }
   }
 
-  private static Result<TransactionalProducer> initializeId(
+  private static Result<NumberCheck> initializeId(
       TransactionCluster cluster, String id, String account) {
+    long ownerNumber =
+        cluster
+            .readRecord(id)
+            .map(TransactionalIdRecord::getOwnerNumber)
+            .orElse(NumberCheck.NO_NUMBER);
     return cluster.simulator.awaitResult(done ->
-        cluster.drawControlLoop().transactions().initializeProducer(id, 1000, null, account, done));
+        cluster
+            .drawControlLoop()
+            .transactions()
+            .initializeProducer(id, 1000, null, ownerNumber, account, done));
   }
 }

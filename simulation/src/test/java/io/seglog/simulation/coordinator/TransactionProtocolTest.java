@@ -106,8 +106,10 @@ class TransactionProtocolTest {
 
     assertThat(cluster.readCommittedValues(TOPIC)).isEmpty();
     assertThat(earlier.produceValue(TOPIC, "zombie")).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
-    assertThat(earlier.endTransaction(true)).isEqualTo(PRODUCER_FENCED);
-    assertThat(earlier.endTransaction(false)).isEqualTo(PRODUCER_FENCED);
+    // The request version of KafkaJS precedes PRODUCER_FENCED.
+    Errors fenced = protocol == Protocol.KAFKAJS ? Errors.INVALID_PRODUCER_EPOCH : PRODUCER_FENCED;
+    assertThat(earlier.endTransaction(true)).isEqualTo(fenced);
+    assertThat(earlier.endTransaction(false)).isEqualTo(fenced);
     assertThat(earlier.commitOffset(TOPIC, 9)).isEqualTo(Errors.INVALID_PRODUCER_EPOCH);
     assertThat(earlier.initialize(60_000)).isEqualTo(PRODUCER_FENCED);
     assertThat(later.sendValue(TOPIC, "later")).isEqualTo(NONE);

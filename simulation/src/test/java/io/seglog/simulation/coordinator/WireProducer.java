@@ -58,9 +58,7 @@ final class WireProducer extends ProducerRequests {
     this.cluster = cluster;
     coordinatorSelector = () -> cluster.findCoordinator(CoordinatorType.TRANSACTION, id);
     groupCoordinatorSelector =
-        protocol == Protocol.KAFKAJS
-            ? cluster::drawBroker
-            : () -> cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
+        () -> cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
   }
 
   static WireProducer startProducer(TransactionCluster cluster, String id, Protocol protocol) {
@@ -72,7 +70,9 @@ final class WireProducer extends ProducerRequests {
   /** After a first success, this sends the expected epoch (KIP-360). */
   Errors initialize(int timeoutMillis) {
     var response =
-        (InitProducerIdResponseData) callCoordinator(createInitRequest(timeoutMillis), 4);
+        (InitProducerIdResponseData)
+            callCoordinator(
+                createInitRequest(timeoutMillis), producerId < 0 ? selectVersion(4) : 4);
     if (response.errorCode() == 0) {
       setIdentity(response.producerId(), response.producerEpoch());
     }
@@ -92,7 +92,7 @@ final class WireProducer extends ProducerRequests {
   }
 
   Errors addPartition(String topic) {
-    return readError(callCoordinator(createAddPartitionRequest(topic), 3));
+    return readError(callCoordinator(createAddPartitionRequest(topic), selectVersion(3)));
   }
 
   Errors produceValue(String topic, String value) {
@@ -116,10 +116,14 @@ final class WireProducer extends ProducerRequests {
   }
 
   Errors addGroup() {
-    return readError(callCoordinator(createAddGroupRequest(), 3));
+    return readError(callCoordinator(createAddGroupRequest(), selectVersion(3)));
   }
 
   Errors commitOffset(String topic, long offset) {
+    if (protocol == Protocol.KAFKAJS) {
+      // Its gateway is both coordinators.
+      return readError(callCoordinator(createOffsetRequest(topic, offset), getEndVersion()));
+    }
     return readError(
         callTarget(
             "group coordinator",
