@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,10 +55,13 @@ public final class GroupConsumer implements ClientLoop.Resource {
   /** The greatest position at a revocation, in any topic of a name. Keys have no recreations. */
   private final Map<TopicRange, Long> revokedPositions = new HashMap<>();
 
+  /** The ranges whose last commit has failed. The next poll returns to their committed offsets. */
+  private final Set<TopicRange> uncommittedRanges = new LinkedHashSet<>();
+
   private volatile Assignment latestAssignment = Assignment.NONE;
   private volatile @Nullable Failure heartbeatRefusal;
   private volatile long lastPollNanos;
-  private Assignment appliedAssignment = Assignment.NONE;
+  private volatile Assignment appliedAssignment = Assignment.NONE;
 
   /** Completes with the offsets that the last commit stored, which need not be sent again. */
   private CompletableFuture<Map<TopicRange, Long>> lastCommit =
@@ -93,8 +97,14 @@ public final class GroupConsumer implements ClientLoop.Resource {
    *     further polls continue at the range's earliest record.
    * @throws SeglogException if the coordinator refuses the member, or the thread is interrupted
    */
-  public synchronized List<ConsumerRecord> poll(Duration timeout) {
+  public List<ConsumerRecord> poll(Duration timeout) {
+    // Each check precedes the monitor, whose holder may be waiting for the event loop.
     loop.requireOtherThread();
+    return pollRecords(timeout);
+  }
+
+  private synchronized List<ConsumerRecord> pollRecords(Duration timeout) {
+    rewindUncommittedRanges();
     long startNanos = getNanoTime();
     long timeoutNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
     while (!closed.get()) {
@@ -119,13 +129,16 @@ public final class GroupConsumer implements ClientLoop.Resource {
   }
 
   /** Returns the ranges of this member as of the last poll. */
-  public synchronized Set<TopicRange> getAssignment() {
+  public Set<TopicRange> getAssignment() {
     return Collections.unmodifiableSet(appliedAssignment.topicIdsByRange().keySet());
   }
 
   /** Commits every record that a poll has returned, like {@link #commit(Map)}. */
-  public synchronized void commit() {
-    commit(ranges.getPositions());
+  public void commit() {
+    loop.requireOtherThread();
+    synchronized (this) {
+      commitOffsets(ranges.getPositions());
+    }
   }
 
   /**
@@ -134,10 +147,16 @@ public final class GroupConsumer implements ClientLoop.Resource {
    *
    * @throws SeglogException if any topic failed; the others may be committed. After {@code
    *     UNKNOWN_MEMBER} or a retryable failure, keep polling: the uncommitted records are delivered
-   *     again. {@code UNKNOWN_TOPIC} refuses an offset that may belong to a deleted topic. Take
-   *     each range from {@link ConsumerRecord#range}, which tells such a topic from its successor.
+   *     again, unless a repeated commit succeeds first. {@code UNKNOWN_TOPIC} refuses an offset
+   *     that may belong to a deleted topic. Take each range from {@link ConsumerRecord#range},
+   *     which tells such a topic from its successor.
    */
-  public synchronized void commit(Map<TopicRange, Long> offsets) {
+  public void commit(Map<TopicRange, Long> offsets) {
+    loop.requireOtherThread();
+    commitOffsets(offsets);
+  }
+
+  private synchronized void commitOffsets(Map<TopicRange, Long> offsets) {
     Map<TopicRange, TopicRange> assignedRanges =
         getAssignment().stream()
             .collect(Collectors.toMap(range -> range.withRecreationCount(0), range -> range));
@@ -176,13 +195,33 @@ public final class GroupConsumer implements ClientLoop.Resource {
 
   private void storeOffsets(Map<TopicRange, Long> offsets) {
     if (!offsets.isEmpty()) {
-      if (config.autoCommit()) {
-        processedOffsets.putAll(offsets);
-      }
+      uncommittedRanges.addAll(offsets.keySet());
       lastCommit = CompletableFuture.completedFuture(Map.of());
       Map<TopicRange, Long> stored = loop.awaitFuture(submitCommit(offsets, /* isRetried= */ true));
       lastCommit = CompletableFuture.completedFuture(stored);
+      uncommittedRanges.removeAll(stored.keySet());
+      if (config.autoCommit()) {
+        processedOffsets.putAll(stored);
+      }
     }
+  }
+
+  private void rewindUncommittedRanges() {
+    if (!uncommittedRanges.isEmpty() && !closed.get()) {
+      List<TopicRange> rewoundRanges = List.copyOf(uncommittedRanges);
+      uncommittedRanges.clear();
+      removeRanges(rewoundRanges);
+      ranges.addRanges(rewoundRanges);
+    }
+  }
+
+  private void removeRanges(List<TopicRange> removedRanges) {
+    removedRanges.forEach(processedOffsets::remove);
+    for (TopicRange range : removedRanges) {
+      revokedPositions.merge(
+          range.withRecreationCount(0), ranges.getPositions().getOrDefault(range, 0L), Math::max);
+    }
+    ranges.removeRanges(removedRanges);
   }
 
   /**
@@ -221,12 +260,7 @@ public final class GroupConsumer implements ClientLoop.Resource {
     if (!revokedRanges.isEmpty()) {
       completeAutoCommit();
       lastCommit = CompletableFuture.completedFuture(Map.of());
-      revokedRanges.forEach(processedOffsets::remove);
-      for (TopicRange range : revokedRanges) {
-        revokedPositions.merge(
-            range.withRecreationCount(0), ranges.getPositions().getOrDefault(range, 0L), Math::max);
-      }
-      ranges.removeRanges(revokedRanges);
+      removeRanges(revokedRanges);
     }
     ranges.addRanges(subtractRanges(next, appliedAssignment));
     appliedAssignment = next;
