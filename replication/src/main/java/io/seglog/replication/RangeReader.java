@@ -19,8 +19,8 @@ public interface RangeReader {
       RangeId rangeId, boolean followerAllowed, Consumer<Result<ReadableRange>> callback);
 
   /**
-   * As {@link #openRange}, for a reader that starts at {@code offset}. If records follow that
-   * offset, the range reflects every trim and delete that was acknowledged before this call.
+   * As {@link #openRange}, for a reader that starts at {@code offset}. The range serves no record
+   * of a trim or delete that was acknowledged before this call.
    */
   void openConfirmedRange(
       RangeId rangeId,

@@ -118,9 +118,9 @@ public final class RangeReadService implements RangeReader {
         Result.forwardFailure(
             callback,
             range -> {
-              // A follower may not have been told of the last commits.
-              boolean atEnd = offset >= range.getCommitOffset() && range instanceof LeaderRange;
-              if (atEnd || !hasStoredRecords(range, offset)) {
+              // A follower can still receive deleted records. A deposed leader can still commit the
+              // records that it has stored, but no later ones.
+              if (range instanceof LeaderRange && !hasStoredRecords(range, offset)) {
                 callback.accept(Result.ofValue(range));
               } else {
                 confirmStartOffset(range, Result.forwardFailure(callback, reopen));

@@ -7,13 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.client.common.ClientContext;
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
+import io.seglog.client.consumer.ConsumerCore;
+import io.seglog.client.consumer.RecordHandler;
+import io.seglog.client.consumer.StartPosition;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.record.RecordCursor;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -198,6 +205,38 @@ class FollowerReadTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(connectKafkaClient(leader).fetchPartition(TOPIC, datacenter, offset).errorCode())
         .isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+  }
+
+  /** The follower gets the delayed batches and their commit before the new start offset. */
+  @Test
+  void servesNoTrimmedRecordThatFollowerLacksWhenReadStarts() {
+    startConsumer();
+    var outcomes = new ArrayList<Object>();
+    var consumer =
+        new ConsumerCore(
+            client,
+            ConsumerConfig.DEFAULT,
+            new RecordHandler() {
+              @Override
+              public void onRecord(TopicRange range, RecordCursor record) {
+                outcomes.add(record.getOffset());
+              }
+
+              @Override
+              public void onFailure(TopicRange range, Failure failure) {
+                outcomes.add(failure.getCode());
+              }
+            });
+    fixture.blockLink(leader, follower);
+    fixture.appendRecords(2);
+    fixture.<Long>requireSuccess(callback -> fixture.admin.trimRange(RANGE, 3, callback));
+
+    consumer.assign(RANGE, StartPosition.ofOffset(2));
+    fixture.simulator.runFor(Duration.ofMillis(50));
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.simulator.runUntil(() -> !outcomes.isEmpty(), Duration.ofSeconds(10));
+
+    assertThat(outcomes).containsExactly(ErrorCode.OFFSET_OUT_OF_RANGE);
   }
 
   private void startConsumer() {
