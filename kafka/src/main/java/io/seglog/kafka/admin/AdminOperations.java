@@ -6,6 +6,7 @@ import io.seglog.kafka.cluster.MinorityRouting;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.KafkaCall;
+import io.seglog.membership.TopicCap;
 import io.seglog.metadata.admin.TopicAdmin;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
@@ -144,6 +145,7 @@ public record AdminOperations(
             callback.accept(ApiError.fromThrowable(e));
             return;
           }
+          int addedRangeCount = change.getRangeCount() - lookup.getValue().getRoutesCount();
           change.setTopicId(lookup.getValue().getTopicId()).setRequestId(generateRequestId());
           executeOperation(
               Operation.newBuilder().setAlterTopic(change).build(),
@@ -163,6 +165,12 @@ public record AdminOperations(
                       error ->
                           callback.accept(
                               error.isFailure() ? error : options.toError(result, topic)));
+                } else if (options.validateOnly() && result.isSuccess() && addedRangeCount > 0) {
+                  new CapValidator(context)
+                      .checkGrowth(
+                          name,
+                          new TopicCap(0, addedRangeCount),
+                          check -> callback.accept(options.toError(check, topic)));
                 } else {
                   callback.accept(options.toError(result, topic));
                 }

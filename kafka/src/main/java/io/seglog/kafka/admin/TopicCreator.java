@@ -8,6 +8,7 @@ import io.seglog.kafka.connection.ApiRegistry;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaSettings;
 import io.seglog.kafka.connection.KeyedArrayCost;
+import io.seglog.membership.TopicCap;
 import io.seglog.metadata.admin.LeaderSuggester;
 import io.seglog.metadata.operation.ConfigEntries;
 import io.seglog.metadata.operation.OperationValidator;
@@ -17,6 +18,7 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.OperationResult;
@@ -138,7 +140,15 @@ public record TopicCreator(AdminOperations operations) {
         Operation.newBuilder().setCreateTopic(creation).build(),
         options,
         options.validateOnly()
-            ? Result.forwardFailure(done, _ -> checkNameUnused(creation.getName(), done))
+            ? Result.forwardFailure(
+                done,
+                _ ->
+                    checkNameUnused(
+                        creation.getName(),
+                        Result.forwardFailure(
+                            done,
+                            unused ->
+                                checkCaps(creation, check -> done.accept(check.map(_ -> unused))))))
             : done);
   }
 
@@ -191,6 +201,11 @@ public record TopicCreator(AdminOperations operations) {
         .forEach(config ->
             creation.addConfigOverrides(ConfigHandler.createEntry(config.name(), config.value())));
     return creation.build();
+  }
+
+  private void checkCaps(CreateTopic creation, Consumer<Result<Empty>> callback) {
+    new CapValidator(operations.context())
+        .checkGrowth(creation.getName(), new TopicCap(1, creation.getRangeCount()), callback);
   }
 
   private void checkNameUnused(String name, Consumer<Result<OperationResult>> callback) {

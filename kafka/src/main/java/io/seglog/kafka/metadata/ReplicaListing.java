@@ -1,6 +1,5 @@
 package io.seglog.kafka.metadata;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import io.seglog.kafka.cluster.AdapterContext;
 import io.seglog.membership.Member;
 import io.seglog.metadata.operation.Operations;
@@ -76,16 +75,8 @@ record ReplicaListing(
   }
 
   private static Optional<TopicPage> parsePage(Result<ShardResponse> result) {
-    if (result.isFailure()
-        || result.getValue().getOutcomesCount() != 1
-        || !result.getValue().getOutcomes(0).hasResult()) {
-      return Optional.empty();
-    }
-    try {
-      return Optional.of(
-          OperationResult.parseFrom(result.getValue().getOutcomes(0).getResult()).getTopicPage());
-    } catch (InvalidProtocolBufferException e) {
-      return Optional.empty();
-    }
+    return result.isFailure()
+        ? Optional.empty()
+        : Operations.parseOnlyResult(result.getValue()).map(OperationResult::getTopicPage);
   }
 }

@@ -12,11 +12,13 @@ import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardSnapshots;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.metadata.state.StateSplits;
+import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
@@ -40,6 +42,9 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   private LateChangeGuard lateChangeGuard;
   private @Nullable ShardLeader leader;
 
+  /** Until then, the state is that of the last run, which may have ended long ago. */
+  private boolean hasAppliedUnderLeader;
+
   HostedShard(
       ShardContext context,
       ShardGroup<List<Result<Reply>>> group,
@@ -54,7 +59,7 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
 
   @Override
   public List<Result<Reply>> applyCommand(ByteString command) {
-
+    hasAppliedUnderLeader = hasAppliedUnderLeader || hasLeader();
     try {
       CommandBatch batch = CommandBatch.parseFrom(command);
       List<Result<Reply>> results =
@@ -137,11 +142,18 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
     var response = new PendingResponse(call, group.getShardInfo());
     ShardLeader currentLeader = leader;
     ShardRequest request = call.getRequest();
-    if (request.getAllowsStaleListing()
-        && request.getOperationsCount() == 1
-        && request.getOperations(0).hasListTopics()
-        && Operations.isOwnedBy(request.getOperations(0), group.getShardInfo())) {
+    boolean isStaleRead =
+        request.getAllowsStaleListing()
+            && request.getOperationsCount() == 1
+            && Operations.isOwnedBy(request.getOperations(0), group.getShardInfo());
+    if (isStaleRead && request.getOperations(0).hasListTopics()) {
       response.encodeOutcome(0, state.executeRead(request.getOperations(0)), page -> page);
+    } else if (isStaleRead && request.getOperations(0).hasCountPrefix()) {
+      String prefix = request.getOperations(0).getCountPrefix().getPrefix();
+      response.encodeOutcome(
+          0,
+          Result.ofValue(PrefixCounter.countTopics(getTopics(), group.getShardInfo(), prefix)),
+          count -> OperationResult.newBuilder().setPrefixCount(count).build());
     } else if (currentLeader == null) {
       response.sendRefusal(ShardLeader.NOT_LEADER);
     } else {
@@ -203,12 +215,14 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   /** Reads this replica's state, in which a topic whose deletion has started counts as absent. */
   Result<TopicInfo> readAppliedTopic(LookupTopic lookup) {
     TopicTable topics = state.getTopics();
-    return topics
-        .resolveTopic(lookup)
-        .flatMap(topic ->
-            topic.isDeleting()
-                ? Result.ofFailure(ErrorCode.UNKNOWN_TOPIC, ShardState.DELETE_PENDING.getMessage())
-                : Result.ofValue(topics.describeTopic(topic).getTopic()));
+    Result<Topic> resolved = topics.resolveTopic(lookup);
+    if (resolved.isFailure() && !hasAppliedUnderLeader) {
+      return Result.ofFailure(ShardLeader.NOT_LEADER);
+    }
+    return resolved.flatMap(topic ->
+        topic.isDeleting()
+            ? Result.ofFailure(ErrorCode.UNKNOWN_TOPIC, ShardState.DELETE_PENDING.getMessage())
+            : Result.ofValue(topics.describeTopic(topic).getTopic()));
   }
 
   void onMemberChange() {

@@ -39,7 +39,8 @@ final class TopicCapGate {
 
   private static final Failure UNDECIDED =
       Failures.createOverloaded(
-          "concurrent changes may use up the cap of the topic's prefix",
+          "concurrent changes, or the topics of a shard that does not answer, may use up the cap of"
+              + " the topic's prefix",
           Operations.OVERLOAD_RETRY_DELAY_MILLIS);
 
   /** Continues an operation that has passed the gate. */
@@ -105,23 +106,11 @@ final class TopicCapGate {
 
   /** Returns this shard's part of {@code prefix}. */
   PrefixCount countPrefix(String prefix) {
-    long topicCount = 0;
-    long rangeCount = 0;
-    for (Topic topic : topics.listTopicsFrom(prefix)) {
-      if (!topic.getName().startsWith(prefix)) {
-        break;
-      }
-      topicCount++;
-      rangeCount += topic.getRangeCount();
-    }
     Lane lane = lanesByPrefix.get(prefix);
     TopicCap claims = lane == null ? TopicCap.ZERO : lane.admittedClaims.add(lane.tentativeClaims);
-    return PrefixCount.newBuilder()
-        .setTopicCount(topicCount)
-        .setRangeCount(rangeCount)
+    return PrefixCounter.countTopics(topics, group.getShardInfo(), prefix)
         .setClaimedTopicCount(claims.topicCount())
         .setClaimedRangeCount(claims.rangeCount())
-        .setHashCount(PrefixCounter.countHashes(group.getShardInfo()))
         .build();
   }
 
@@ -186,7 +175,8 @@ final class TopicCapGate {
 
     Lane(String prefix) {
       this.prefix = prefix;
-      counter = new PrefixCounter(context, prefix);
+      counter =
+          new PrefixCounter(context.rpc(), context.membership(), context.router().get(), prefix);
     }
 
     boolean isIdle() {
@@ -208,9 +198,14 @@ final class TopicCapGate {
       }
       int roundClaimedCount = claimedCount;
       int roundRequestCount = requests.size();
-      counter.countOtherShards(
-          group.getShardInfo().getShardId(),
-          counts -> completeRound(counts, roundClaimedCount, roundRequestCount));
+      counter.countShards(
+          context.shardLister().get().stream()
+              .filter(shard -> shard.getShardId() != group.getShardInfo().getShardId())
+              .toList(),
+          counts ->
+              context
+                  .guard()
+                  .execute(() -> completeRound(counts, roundClaimedCount, roundRequestCount)));
     }
 
     /** Only the first {@code requestCount} operations arrived before the counts were read. */
@@ -241,10 +236,9 @@ final class TopicCapGate {
       if (!PrefixCounter.coversAllHashes(counts)) {
         return false;
       }
-      var existing = TopicCap.ZERO;
+      TopicCap existing = PrefixCounter.sumExisting(counts);
       var claimed = TopicCap.ZERO;
       for (PrefixCount count : counts) {
-        existing = existing.add(new TopicCap(count.getTopicCount(), count.getRangeCount()));
         claimed =
             claimed.add(new TopicCap(count.getClaimedTopicCount(), count.getClaimedRangeCount()));
       }

@@ -1,5 +1,6 @@
 package io.seglog.metadata.operation;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.seglog.membership.ShardIntervals;
 import io.seglog.protocol.Failures;
@@ -15,6 +16,7 @@ import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.GroupTopicSummary;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardRequest;
@@ -22,6 +24,7 @@ import io.seglog.protocol.message.ShardResponse;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicKey;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /** Locates, sizes and builds {@link Operation} values. */
@@ -59,6 +62,18 @@ public final class Operations {
   private static final int HIGHEST_HASH_BIT = 1 << 30;
 
   private Operations() {}
+
+  /** Returns the result of a request with one operation, unless that has failed. */
+  public static Optional<OperationResult> parseOnlyResult(ShardResponse response) {
+    if (response.getOutcomesCount() != 1 || !response.getOutcomes(0).hasResult()) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(OperationResult.parseFrom(response.getOutcomes(0).getResult()));
+    } catch (InvalidProtocolBufferException e) {
+      return Optional.empty();
+    }
+  }
 
   /** Returns the shard that a listing names, or nothing for an operation on a topic. */
   public static OptionalInt findListedShardId(Operation operation) {

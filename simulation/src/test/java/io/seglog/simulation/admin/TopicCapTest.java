@@ -3,7 +3,10 @@ package io.seglog.simulation.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.client.admin.AdminCore;
+import io.seglog.membership.ShardIntervals;
+import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
@@ -22,9 +25,11 @@ import org.apache.kafka.common.message.CreatePartitionsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TopicCapTest {
-  private final ClusterFixture fixture = new ClusterFixture(3, 8, settings -> settings);
+  private ClusterFixture fixture = new ClusterFixture(3, 8, settings -> settings);
 
   @Test
   void refusesTopicAtCapUntilAnotherIsDeleted() {
@@ -56,8 +61,9 @@ class TopicCapTest {
     assertThat(tryCreateTopic("team.test.a", 2)).matches(Result::isSuccess);
   }
 
-  @Test
-  void refusesKafkaRequestsWithPolicyViolation() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesKafkaRequestsWithPolicyViolation(boolean validateOnly) {
     setCap(ClusterSetting.Kind.RANGE_CAP, "team.", 2);
     assertThat(tryCreateTopic("team.a", 2)).matches(Result::isSuccess);
     var client =
@@ -69,10 +75,18 @@ class TopicCapTest {
 
     var creation =
         (CreateTopicsResponseData)
-            client.callApi(KafkaAdminRequests.buildCreate("team.b").setTimeoutMs(10_000), 7);
+            client.callApi(
+                KafkaAdminRequests.buildCreate("team.b")
+                    .setTimeoutMs(10_000)
+                    .setValidateOnly(validateOnly),
+                7);
     var expansion =
         (CreatePartitionsResponseData)
-            client.callApi(KafkaAdminRequests.buildExpansion("team.a", 3).setTimeoutMs(10_000), 3);
+            client.callApi(
+                KafkaAdminRequests.buildExpansion("team.a", 3)
+                    .setTimeoutMs(10_000)
+                    .setValidateOnly(validateOnly),
+                3);
 
     assertThat(creation.topics().find("team.b").errorCode())
         .isEqualTo(Errors.POLICY_VIOLATION.code());
@@ -132,6 +146,67 @@ class TopicCapTest {
     assertThat(tryCreateTopic("team.9", 1)).matches(Result::isSuccess);
     assertThat(tryCreateTopic("team.10", 1).getFailure().getCode())
         .isEqualTo(ErrorCode.STORAGE_QUOTA_EXCEEDED);
+  }
+
+  /** No leader has counted the prefix before, and the outage must leave no count behind. */
+  @Test
+  void countsSilentShardByItsRemainingReplicaAndByItsLeaderAfterOutage() {
+    fixture = new ClusterFixture(9, 8, settings -> settings);
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    List<Integer> failedIds = voterIds.subList(0, voterIds.size() / 2 + 1);
+    int healthyShardId = selectHealthyShard(failedIds);
+    List<String> silentNames = listNames(0);
+    List<String> healthyNames = listNames(healthyShardId);
+    silentNames.subList(0, 2).forEach(fixture::createTopic);
+    setCap(ClusterSetting.Kind.TOPIC_CAP, "team.", 3);
+    killBrokers(failedIds);
+
+    assertThat(tryCreateTopic(healthyNames.get(0), 1)).matches(Result::isSuccess);
+    assertThat(tryCreateTopic(healthyNames.get(1), 1))
+        .matches(result -> result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED));
+
+    failedIds.forEach(id -> fixture.cluster.findBroker(id).orElseThrow().startIfStopped());
+    fixture.runSeconds(10);
+    fixture.<Empty>requireSuccess(done -> fixture.admin.deleteTopic(silentNames.get(0), done));
+    assertThat(tryCreateTopic(healthyNames.get(1), 1)).matches(Result::isSuccess);
+  }
+
+  @Test
+  void refusesGrowthOfCappedPrefixRetryablyIfNoReplicaOfShardAnswers() {
+    fixture = new ClusterFixture(15, 8, settings -> settings);
+    List<Integer> voterIds = fixture.getShard(0).getVoterIdsList();
+    String healthyName = listNames(selectHealthyShard(voterIds)).getFirst();
+    fixture.createTopic(listNames(0).getFirst());
+    setCap(ClusterSetting.Kind.TOPIC_CAP, "team.", 1);
+    killBrokers(voterIds);
+
+    assertThat(tryCreateTopic(healthyName, 1))
+        .matches(result -> result.isFailure() && Failures.isRetryable(result.getFailure()));
+  }
+
+  private int selectHealthyShard(List<Integer> failedIds) {
+    return fixture.cluster.getShardMap().listShards().stream()
+        .filter(shard ->
+            2 * shard.getVoterIdsList().stream().filter(failedIds::contains).count()
+                < shard.getVoterIdsCount())
+        .findFirst()
+        .orElseThrow()
+        .getShardId();
+  }
+
+  private List<String> listNames(int shardId) {
+    ShardInfo shard = fixture.getShard(shardId);
+    return IntStream.range(0, 200)
+        .mapToObj(index -> "team." + index)
+        .filter(name -> ShardIntervals.ownsHash(shard, TopicNames.hashName(name)))
+        .toList();
+  }
+
+  private void killBrokers(List<Integer> brokerIds) {
+    fixture.runSeconds(1); // The followers learn of the last commit with the next heartbeat.
+    brokerIds.forEach(
+        id -> fixture.cluster.findBroker(id).orElseThrow().getMachine().killProcess());
+    fixture.runSeconds(8);
   }
 
   private void setCap(ClusterSetting.Kind kind, String prefix, int limit) {
