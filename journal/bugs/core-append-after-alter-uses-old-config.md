@@ -4,6 +4,9 @@
 
 **Status in 0.4:** A limit (W17 of [the known losses](../known-losses.md)).
 
+**Status in 0.5:** fixed. A change of a key that appends depend on waits for such a leader too, and times out during the range's outage. Other keys, such as the retention, do not wait.
+`SendAfterAlterTest.acknowledgesLoweredLimitOnlyOnceCutOffRangeLeaderHasIt` failed without that.
+
 **Found by:** the model-run core check.
 
 **Symptom:** On three healthy brokers, a client waited for `alterTopic` and then sent one record. After `max.message.bytes` was raised, 32 of 90 valid records

@@ -1,12 +1,14 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.membership.Member;
+import io.seglog.metadata.operation.TopicConfigs;
 import io.seglog.metadata.state.Range;
 import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.ReplicaMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AlterTopic;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RangeChangeNotice;
@@ -28,7 +30,8 @@ import java.util.function.Consumer;
 /**
  * Delays the success of an alter until the leaders of the topic's active segments apply its config.
  * Any later segment gets the config with its opening. A dead leader is awaited until the recovery
- * of its segment, unless that lacks a follower too.
+ * of its segment. If that lacks a follower too, both may only be cut off and still take appends, so
+ * only a change that no append depends on succeeds without them.
  */
 final class ConfigAnnouncer {
   /** The requester retries, and the retry finds the confirmations that have arrived meanwhile. */
@@ -60,18 +63,22 @@ final class ConfigAnnouncer {
   }
 
   /** Call this for each attempt of an applied alter. {@code callback} may run inline. */
-  void announceConfig(Topic topic, long requestId, Consumer<Result<Empty>> callback) {
+  void announceConfig(Topic topic, AlterTopic alter, Consumer<Result<Empty>> callback) {
+    boolean affectsAppends =
+        alter.getConfigChangesList().stream()
+            .anyMatch(change -> TopicConfigs.affectsAppends(change.getKey()));
     announcementsByRequest
-        .computeIfAbsent(new RequestKey(topic.getId(), requestId), Announcement::new)
-        .startAttempt(createNotices(topic), callback);
+        .computeIfAbsent(new RequestKey(topic.getId(), alter.getRequestId()), Announcement::new)
+        .startAttempt(createNotices(topic, affectsAppends), callback);
   }
 
-  private Map<Endpoint, RangeChangeNotice.Builder> createNotices(Topic topic) {
+  private Map<Endpoint, RangeChangeNotice.Builder> createNotices(
+      Topic topic, boolean affectsAppends) {
     var noticesByEndpoint = new LinkedHashMap<Endpoint, RangeChangeNotice.Builder>();
     for (int index = 0; index < topic.getRangeCount(); index++) {
       Range range = topic.getRange(index);
       Member leader = range.isIdle() ? null : context.membership().findMember(range.getLeaderId());
-      if (leader != null && (!leader.isDead() || canRecoverSegment(range))) {
+      if (leader != null && (affectsAppends || !leader.isDead() || canRecoverSegment(range))) {
         RangeId rangeId = topic.getId().getRangeId(index);
         noticesByEndpoint
             .computeIfAbsent(

@@ -221,6 +221,18 @@ public final class TopicConfigs {
         || config.hasMaxTimestampAfterMillis();
   }
 
+  /** Returns whether a range's leader checks or stamps batches according to {@code key}. */
+  public static boolean affectsAppends(String key) {
+    return Stream.of(
+            MAX_BATCH_BYTES,
+            CLEANUP_POLICY,
+            TIMESTAMP_TYPE,
+            MAX_BEFORE_MILLIS,
+            MAX_AFTER_MILLIS,
+            MAX_DIFFERENCE_MILLIS)
+        .anyMatch(setting -> setting.key().equals(key));
+  }
+
   /** Returns whether {@code next} can remove a record that {@code current} still keeps. */
   public static boolean removesRecordsEarlier(TopicConfig current, TopicConfig next) {
     // As an unsigned number, UNLIMITED is the greatest.

@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A record that is sent after an acknowledged alter is checked against the new config. */
 class SendAfterAlterTest {
@@ -51,10 +50,7 @@ class SendAfterAlterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a change does not wait for a leader that gossip suspects",
-      withExceptions = AssertionError.class)
-  void refusesRecordAfterLimitIsLoweredWhileRangeReplicasAreCutOff() {
+  void acknowledgesLoweredLimitOnlyOnceCutOffRangeLeaderHasIt() {
     ClusterFixture fixture = createWithSeparateLeaders();
     List<SimulatedBroker> replicas = fixture.listActiveReplicas();
     Map<Boolean, List<String>> hostsBySide =
@@ -65,8 +61,16 @@ class SendAfterAlterTest {
                     Collectors.mapping(
                         broker -> broker.getMachine().getHostName(), Collectors.toList())));
     fixture.simulator.getNetwork().partitionHosts(hostsBySide.get(true), hostsBySide.get(false));
+    fixture.runSeconds(10);
+    var results = new ArrayList<Result<TopicInfo>>();
 
-    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+    fixture.admin.alterTopic(TOPIC, 0, Map.of("max.message.bytes", "100"), Set.of(), results::add);
+    fixture.runSeconds(3);
+    assertThat(results).noneMatch(Result::isSuccess);
+
+    fixture.simulator.getNetwork().healPartitions();
+    fixture.waitUntil(() -> !results.isEmpty());
+    assertThat(results).singleElement().matches(Result::isSuccess);
     fixture.sendRecord(TOPIC);
     fixture.awaitAppends();
 
@@ -117,20 +121,28 @@ class SendAfterAlterTest {
   }
 
   @Test
-  void acknowledgesAlterWhileRangeLeaderIsDown() {
+  void acknowledgesRetentionChangeWhileRangeLeaderIsDown() {
     ClusterFixture fixture = createWithSeparateLeaders();
     fixture.listActiveReplicas().subList(0, 2).forEach(broker -> broker.getMachine().cutPower());
 
-    setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+    setConfig(fixture, "retention.ms", 60_000);
   }
 
   @Test
-  void acknowledgesAlterWhileRangeLeaderIsDownAndFollowerHasRestarted() {
+  void acknowledgesRetentionChangeWhileRangeLeaderIsDownAndFollowerHasRestarted() {
     ClusterFixture fixture = createWithSeparateLeaders();
     List<SimulatedBroker> failedBrokers = fixture.listActiveReplicas().subList(0, 2);
     failedBrokers.forEach(broker -> broker.getMachine().killProcess());
     failedBrokers.getLast().startIfStopped();
     fixture.runSeconds(20);
+
+    setConfig(fixture, "retention.ms", 60_000);
+  }
+
+  @Test
+  void acknowledgesLoweredLimitOnceSegmentOfDeadLeaderIsRecovered() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    fixture.listActiveReplicas().getFirst().getMachine().cutPower();
 
     setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
   }
@@ -158,7 +170,11 @@ class SendAfterAlterTest {
   }
 
   private static void setMaxMessageBytes(ClusterFixture fixture, int sizeBytes) {
-    Map<String, String> config = Map.of("max.message.bytes", String.valueOf(sizeBytes));
+    setConfig(fixture, "max.message.bytes", sizeBytes);
+  }
+
+  private static void setConfig(ClusterFixture fixture, String key, int value) {
+    Map<String, String> config = Map.of(key, String.valueOf(value));
     fixture.<TopicInfo>requireSuccess(
         callback -> fixture.admin.alterTopic(TOPIC, 0, config, Set.of(), callback));
   }
