@@ -24,6 +24,9 @@ import java.util.function.Supplier;
 final class TopicCommands {
   private static final int DELETED_NAMES_COMMAND_VERSION = 5;
 
+  /** The first version that remembers the names that it evicts from {@link DeletedNames}. */
+  private static final int NAME_FILTER_COMMAND_VERSION = 6;
+
   private final TopicTable topics;
   private final OffsetTable offsets;
 
@@ -40,7 +43,8 @@ final class TopicCommands {
     creates = new RequestHistory(record.getCreates());
     alters = new RequestHistory(record.getAlters());
     deletes = new RequestHistory(record.getDeletes());
-    deletedNames = new DeletedNames(record.getDeletedNamesList());
+    deletedNames =
+        new DeletedNames(record.getDeletedNamesList(), record.getEvictedNameFilterList());
   }
 
   /** Returns a task that adds the current histories to {@code record}. */
@@ -49,13 +53,16 @@ final class TopicCommands {
     Supplier<HistoryRecord> alterRecord = alters.captureRecord();
     Supplier<HistoryRecord> deleteRecord = deletes.captureRecord();
     Supplier<List<Long>> nameKeys = deletedNames.captureKeys();
+    List<Long> filterWords = deletedNames.listFilterWords();
     return () ->
         record
             .setCreates(createRecord.get())
             .setAlters(alterRecord.get())
             .setDeletes(deleteRecord.get())
             .clearDeletedNames()
-            .addAllDeletedNames(nameKeys.get());
+            .addAllDeletedNames(nameKeys.get())
+            .clearEvictedNameFilter()
+            .addAllEvictedNameFilter(filterWords);
   }
 
   long getHistoryBytes() {
@@ -156,7 +163,10 @@ final class TopicCommands {
     creates.recordOutcome(
         computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, context);
     if (context.version() >= DELETED_NAMES_COMMAND_VERSION && topic.mayHaveHadRecords()) {
-      deletedNames.addName(topic.getName(), context.maxHistoryEntryCount());
+      deletedNames.addName(
+          topic.getName(),
+          context.maxHistoryEntryCount(),
+          context.version() >= NAME_FILTER_COMMAND_VERSION);
     }
     topics.removeTopic(topic);
     offsets.removeTopic(topic, context);

@@ -52,7 +52,7 @@ class TopicCommandsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 0, 3", "5, 7, 3", "5, 8, 0", "4, 8, 3"})
+  @CsvSource({"5, 0, 3", "5, 7, 3", "5, 8, 0", "6, 8, 3", "6, 100, 3", "4, 8, 3"})
   void remembersLatestDeletedNames(int commandVersion, int laterCount, int expectedEpoch) {
     shard.commandVersion = commandVersion;
     shard.maxHistoryEntryCount = 8;
