@@ -1,6 +1,7 @@
 package io.seglog.groups;
 
 import com.google.protobuf.MessageLite;
+import io.seglog.groups.coordinator.CoordinatorHistory;
 import io.seglog.groups.coordinator.CoordinatorLocator;
 import io.seglog.groups.coordinator.GroupCoordinator;
 import io.seglog.groups.coordinator.GroupMover;
@@ -35,6 +36,7 @@ import io.seglog.runtime.limits.ConcurrencyLimiter;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -46,6 +48,12 @@ import java.util.function.Consumer;
 public final class GroupService {
   /** A listing holds up to several megabytes, so few run at a time. */
   private static final int MAX_CONCURRENT_LISTING_COUNT = 2;
+
+  /** The time between the brokers' answers to a Kafka client that asks each of them once. */
+  private static final long MAX_LISTING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The same for a client that retries single brokers: twice Java's default API timeout. */
+  private static final long MAX_RETRIED_LISTING_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   private static final RpcMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse>
       CLASSIC_HEARTBEAT =
@@ -64,6 +72,7 @@ public final class GroupService {
   private final ShardAccess shards;
   private final CoordinatorLocator locator;
   private final GroupCoordinator coordinator;
+  private final CoordinatorHistory history;
   private final ConcurrencyLimiter listingLimiter;
   private final CoordinatorMethod<GroupHeartbeatRequest, GroupHeartbeatResponse> heartbeatMethod;
   private final CoordinatorMethod<ClassicHeartbeatRequest, ClassicHeartbeatResponse>
@@ -82,6 +91,7 @@ public final class GroupService {
     this.shards = shards;
     this.locator = locator;
     coordinator = new GroupCoordinator(rpc, shards, locator, settings);
+    history = new CoordinatorHistory(locator, shards.environment());
     listingLimiter = new ConcurrencyLimiter(getEventLoop(), MAX_CONCURRENT_LISTING_COUNT);
     heartbeatMethod =
         registerMethod(
@@ -237,22 +247,33 @@ public final class GroupService {
         callback);
   }
 
-  /** Lists all groups that this broker holds or coordinates, or fails if any may be missing. */
-  public void listLocalGroups(Consumer<Result<List<GroupSummary>>> callback) {
+  /**
+   * As {@link LocalGroupListing}. Fails if a group may be missing, or unless the caller {@code
+   * mergesByName}, if another broker also lists one.
+   */
+  public void listLocalGroups(boolean mergesByName, Consumer<Result<List<GroupSummary>>> callback) {
     // Without a complete member table, this broker would select no group.
     if (!locator.isJoined().getAsBoolean()) {
       callback.accept(
           Result.ofFailure(ErrorCode.COORDINATOR_LOADING, "the broker is joining the cluster"));
       return;
     }
-    listingLimiter.submitTask(
+    long periodNanos = mergesByName ? MAX_RETRIED_LISTING_NANOS : MAX_LISTING_NANOS;
+    listingLimiter.<Result<List<GroupSummary>>>submitTask(
         done ->
-            new GroupLister(shards)
-                .listSelectedGroups(
-                    coordinator.listGroups(),
-                    name -> locator.checkLocalCoordinator(name).isSuccess(),
-                    done),
-        callback);
+            new LocalGroupListing(
+                    locator, listMethod, describeMethod, history.selectRecentGroups(periodNanos))
+                .listGroups(coordinator.listGroups(), shards, done),
+        result -> callback.accept(mergesByName ? result : result.flatMap(this::checkAllLocal)));
+  }
+
+  private Result<List<GroupSummary>> checkAllLocal(List<GroupSummary> groups) {
+    return groups.stream()
+            .map(GroupSummary::getGroup)
+            .allMatch(name ->
+                coordinator.holdsGroup(name) || locator.checkLocalCoordinator(name).isSuccess())
+        ? Result.ofValue(groups)
+        : Result.ofFailure(ErrorCode.COORDINATOR_LOADING, "a group is changing its coordinator");
   }
 
   private <Q extends MessageLite, R extends MessageLite> CoordinatorMethod<Q, R> registerMethod(

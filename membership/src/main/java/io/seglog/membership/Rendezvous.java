@@ -21,12 +21,15 @@ public final class Rendezvous {
     return candidates.members().selectMember(keyHash, score -> sign * (score >>> 1));
   }
 
+  /** Returns whether {@code member} can be selected while any broker is active. */
+  public static boolean isActiveCandidate(Member member) {
+    return !member.isDead() && member.state() == BrokerState.ACTIVE && !member.isDegraded();
+  }
+
   private static Candidates findCandidates(Membership membership) {
     List<Member> liveMembers = membership.getView(MemberViews.LIVE);
     List<Member> activeMembers =
-        liveMembers.stream()
-            .filter(member -> member.state() == BrokerState.ACTIVE && !member.isDegraded())
-            .toList();
+        liveMembers.stream().filter(Rendezvous::isActiveCandidate).toList();
     return activeMembers.isEmpty()
         ? new Candidates(
             new RendezvousSet(

@@ -37,8 +37,10 @@ final class LocalMember {
     this.options = options;
     this.driver = driver;
     storage = new PersistentState(driver, log, stored);
-    commitIndex = log.getBaseIndex();
-    appliedIndex = commitIndex;
+    appliedIndex = log.getBaseIndex();
+    // The floor was committed, so a member without a leader need not fall back to its snapshot.
+    LogPosition voteFloor = storage.getHardState().getVoteFloor();
+    commitIndex = log.containsPosition(voteFloor) ? voteFloor.getIndex() : appliedIndex;
   }
 
   long getTerm() {

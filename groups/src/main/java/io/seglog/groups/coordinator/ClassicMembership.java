@@ -55,6 +55,7 @@ public final class ClassicMembership {
   private final AbsentRangeFilter absentRangeFilter;
   private final ClassicAssignmentMonitor assignmentMonitor;
   private final ClassicAssignmentSender assignmentSender;
+  private final RebalanceDeferral deferral;
 
   /**
    * Fails each join or sync that waits for other members. The key is its member id, if it has one.
@@ -68,6 +69,11 @@ public final class ClassicMembership {
     absentRangeFilter = new AbsentRangeFilter(group);
     assignmentMonitor = new ClassicAssignmentMonitor(group, absentRangeFilter);
     assignmentSender = new ClassicAssignmentSender(eventLoop, group, absentRangeFilter);
+    deferral = new RebalanceDeferral(group, waitingRequests::containsKey);
+  }
+
+  RebalanceDeferral getDeferral() {
+    return deferral;
   }
 
   public void joinGroup(
@@ -103,6 +109,9 @@ public final class ClassicMembership {
       group.getStateMachine().startClassicRebalance(request);
     }
     resolveFencedMembers(client, request.memberId());
+    if (!future.isDone()) {
+      deferral.recordJoin(subscription.topics());
+    }
     MemoryAccount requestMemory =
         group
             .getMemory()
@@ -125,6 +134,7 @@ public final class ClassicMembership {
             requestMemory.close();
           }
           if (response.errorCode() == Errors.NONE.code()) {
+            deferral.recordCompletedJoin();
             group.getMembers().setSubscription(response.memberId(), subscription);
             GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
             member.joinBrokerId = group.getLocalBrokerId();
@@ -208,6 +218,11 @@ public final class ClassicMembership {
     } catch (ApiException e) {
       response.setKafkaErrorCode(Errors.forException(e).code());
     }
+    if (response.getKafkaErrorCode() == Errors.REBALANCE_IN_PROGRESS.code()
+        && deferral.isDeferred()) {
+      group.getStateMachine().restartRebalanceTimeout();
+      response.setKafkaErrorCode(Errors.NONE.code());
+    }
     if (response.getKafkaErrorCode() == Errors.NONE.code()) {
       assignmentMonitor.checkAssignment(
           member.getMemberId(), request.getToleratesUnavailableRanges(), response);
@@ -268,9 +283,10 @@ public final class ClassicMembership {
           .getMember(member.memberId())
           .unassignableTopics
           .containsAll(group.selectUnassignableTopics(member.memberId()))) {
-        group
-            .selectUnassignableTopics(member.memberId())
-            .forEach(name -> group.getTopics().trackTopic(name).requireRebalance());
+        group.selectUnassignableTopics(member.memberId()).stream()
+            .map(group.getTopics()::trackTopic)
+            .filter(topic -> !topic.hasUnknownPosition())
+            .forEach(TrackedTopic::requireRebalance);
         throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception(
             "a classic member may own ranges of a topic that is loading or unassignable");
       }

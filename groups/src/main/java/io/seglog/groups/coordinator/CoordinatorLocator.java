@@ -86,7 +86,7 @@ public record CoordinatorLocator(
     return member.getBrokerId() == membership.getLocalMember().getBrokerId();
   }
 
-  private static long hashGroup(String group) {
+  static long hashGroup(String group) {
     return Hashes.mixBits(TopicNames.hashName(group));
   }
 }

@@ -40,6 +40,7 @@ public final class GroupCoordinator {
   private final GroupMover mover;
   private final GroupTable table;
   private final GroupDeleter deleter;
+  private final FullRestartDetector restartDetector;
   private final MemberConnections memberConnections;
 
   public GroupCoordinator(
@@ -47,6 +48,7 @@ public final class GroupCoordinator {
     context = CoordinatorContext.createContext(shards, locator, settings);
     mover = new GroupMover(context, settings, rpc);
     table = mover.getTable();
+    restartDetector = new FullRestartDetector(locator.membership(), context.getEventLoop());
     deleter = new GroupDeleter(context, this);
     memberConnections =
         new MemberConnections(
@@ -59,6 +61,16 @@ public final class GroupCoordinator {
 
   public GroupMover getMover() {
     return mover;
+  }
+
+  /** Returns whether coordinators may still wait for the shards of their groups. Thread-safe. */
+  public boolean isClusterStarting() {
+    return context.groupShards().isClusterStarting();
+  }
+
+  /** Returns whether clients may just have failed to reach any broker. Thread-safe. */
+  public boolean isClusterRestarting() {
+    return isClusterStarting() && restartDetector.mayFollowFullRestart();
   }
 
   /** Returns whether the group is here, which it may still be after its coordinator has changed. */
@@ -94,10 +106,16 @@ public final class GroupCoordinator {
 
   public void handleClassicHeartbeat(
       ClassicHeartbeatRequest request, Consumer<Result<ClassicHeartbeatResponse>> callback) {
-    handleMemberRequest(
-        request.getGroup(),
-        group -> Result.ofValue(group.getClassicMembership().handleHeartbeat(request)),
-        callback);
+    Runnable handler =
+        () ->
+            handleMemberRequest(
+                request.getGroup(),
+                group -> Result.ofValue(group.getClassicMembership().handleHeartbeat(request)),
+                callback);
+    table
+        .findLocalGroup(request.getGroup())
+        .ifPresentOrElse(
+            group -> group.getClassicMembership().getDeferral().awaitLookups(handler), handler);
   }
 
   /** Refuses a delayed request of a member that has since moved to another broker. */

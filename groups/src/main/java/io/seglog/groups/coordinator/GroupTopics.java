@@ -398,7 +398,7 @@ final class GroupTopics {
             });
   }
 
-  /** A listing that lacks a shard is used as it is: the next one adds the missing topics. */
+  /** A listing can lack a shard, so only a tracked topic's own lookup proves that it is absent. */
   private void listMatchingTopics(
       String afterName, Map<String, Map<String, Integer>> matchesByPattern, Runnable callback) {
     context
@@ -411,10 +411,14 @@ final class GroupTopics {
             ShardAccess.TIMEOUT_NANOS,
             result -> {
               List<TopicSummary> page = result.isSuccess() ? result.getValue().items() : List.of();
+              List<TopicSummary> topics =
+                  afterName.isEmpty()
+                      ? Stream.concat(streamKnownTopics(), page.stream()).toList()
+                      : page;
               for (String pattern : group.getMembers().listPatterns()) {
                 addMatches(
                     Pattern.compile(pattern),
-                    page,
+                    topics,
                     matchesByPattern.computeIfAbsent(pattern, _ -> new TreeMap<>()));
               }
               if (result.isSuccess() && result.getValue().hasMore()) {

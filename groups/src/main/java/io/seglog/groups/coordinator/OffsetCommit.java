@@ -322,7 +322,10 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                     group.getStateMachine().describeClassicGroup())
             : topic.getGate().getAction() == AssignmentGate.Action.PIN
                 && topic.hasUnknownPosition();
-    return mayLosePosition && topic.isShardUnavailable() && group.getStateMachine().isStable();
+    return mayLosePosition
+        && topic.isShardUnavailable()
+        && (group.getStateMachine().isStable()
+            || group.getClassicMembership().getDeferral().isDeferred());
   }
 
   /** Such a commit overwrites nothing, so it needs neither an empty group nor an order. */

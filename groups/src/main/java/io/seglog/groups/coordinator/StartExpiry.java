@@ -31,6 +31,7 @@ final class StartExpiry {
   private final Map<RangeStart, Integer> recordTicksByStart = new HashMap<>();
 
   private int tickCount;
+  private int startedTickCount;
   private boolean isChecking;
 
   StartExpiry(OffsetSession session, BiConsumer<RangeId, Consumer<Result<Long>>> endOffsetReader) {
@@ -38,9 +39,14 @@ final class StartExpiry {
     this.endOffsetReader = endOffsetReader;
   }
 
-  /** Call this only while the shard is available, so that members could commit. */
-  void countTick() {
-    if (++tickCount == LIFETIME_TICK_COUNT && session.getStarts().hasResetMarker()) {
+  /**
+   * Call this only while the shard is available, so that members could commit. An offset reset
+   * marker ages only if {@code areAllRangesStarted}, because a member can be absent for any time.
+   */
+  void countTick(boolean areAllRangesStarted) {
+    tickCount++;
+    startedTickCount = areAllRangesStarted ? startedTickCount + 1 : 0;
+    if (startedTickCount == LIFETIME_TICK_COUNT && session.getStarts().hasResetMarker()) {
       session.changeStarts(StartChange.newBuilder().setClearsResetMarker(true).build());
     }
     if (!session.hasUncommittedStarts()) {

@@ -88,6 +88,12 @@ final class StartPositions {
         && !session.hasAllPositions(rangeCount);
   }
 
+  /** Returns whether an owner of each range has fetched its start here, or all have offsets. */
+  boolean areAllRangesStarted(int rangeCount) {
+    return fetchedRanges.cardinality() >= rangeCount
+        || session.getCommittedRangeCount() >= rangeCount;
+  }
+
   /** Call this before the member that gets {@code rangeIndexes} counts as a reader. */
   void recordAssignment(List<Integer> rangeIndexes, int rangeCount) {
     updateReaders(rangeCount);
@@ -115,6 +121,21 @@ final class StartPositions {
                   .addRangesBuilder()
                   .setRangeIndex(end.getRangeIndex())
                   .setOffset(end.getOffset()));
+      session.changeStarts(change.build());
+    }
+  }
+
+  /**
+   * Starts the ranges from {@code firstIndex} on at their first records, which were all appended
+   * after the readers had subscribed. Their first owners get these starts too.
+   */
+  void recordAddedRanges(int firstIndex, int rangeCount) {
+    if (hasReaders) {
+      var change = StartChange.newBuilder();
+      for (int index = firstIndex; index < rangeCount; index++) {
+        change.addRangesBuilder().setRangeIndex(index).setOffset(0);
+      }
+      resumableRanges.set(firstIndex, rangeCount);
       session.changeStarts(change.build());
     }
   }

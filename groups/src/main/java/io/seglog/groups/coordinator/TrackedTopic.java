@@ -241,7 +241,7 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   /** Returns for how many consecutive ticks the topic has been unused. */
   int countTick(boolean isUsed) {
     if (current != null && getState() instanceof TopicState.Open) {
-      current.expiry().countTick();
+      current.expiry().countTick(current.starts().areAllRangesStarted(getRangeCount()));
     }
     unusedTickCount = isUsed ? 0 : unusedTickCount + 1;
     return unusedTickCount;
@@ -375,7 +375,9 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   }
 
   private void recordOpenTopic(OpenTopic open) {
-    if (lastRangeCount > 0 && open.getRangeCount() > lastRangeCount) {
+    int previousRangeCount = lastRangeCount;
+    boolean hasGrown = previousRangeCount > 0 && open.getRangeCount() > previousRangeCount;
+    if (hasGrown) {
       group.getClassicMembership().requestMetadataRefresh();
     }
     lastRangeCount = open.getRangeCount();
@@ -392,6 +394,9 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
               new StartPositions(open, context.rejoinTimeoutNanos(), this),
               new StartExpiry(session, context.shards()::readEndOffset));
       initialRangeCount.beginSession();
+    }
+    if (hasGrown) {
+      current.starts().recordAddedRanges(previousRangeCount, open.getRangeCount());
     }
     storeMemberPresence();
     storeInitialRangeCount();

@@ -10,7 +10,6 @@ import io.seglog.protocol.message.GroupTopicSummary;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Finds the groups that exist only as committed offsets in the shards. */
 public record GroupLister(ShardAccess shards) {
@@ -27,23 +26,6 @@ public record GroupLister(ShardAccess shards) {
         "",
         result ->
             callback.accept(result.map(entries -> mergeListings(coordinatorListings, entries))));
-  }
-
-  /** Lists all groups that {@code isSelected} accepts, or fails if any may be missing. */
-  public void listSelectedGroups(
-      GroupListing hosted,
-      Predicate<String> isSelected,
-      Consumer<Result<List<GroupSummary>>> callback) {
-    var groupsByName = new TreeMap<String, GroupSummary>();
-    hosted.getGroupsList().forEach(group -> groupsByName.put(group.getGroup(), group));
-    shards.scanStoredGroups(
-        null,
-        name -> {
-          if (isSelected.test(name)) {
-            groupsByName.computeIfAbsent(name, GroupLister::createEmptySummary);
-          }
-        },
-        result -> callback.accept(result.map(_ -> List.copyOf(groupsByName.values()))));
   }
 
   /** Describes a group that its coordinator does not know. */
@@ -86,7 +68,7 @@ public record GroupLister(ShardAccess shards) {
     return createEmptySummary(group).toBuilder().setState("PreparingRebalance").build();
   }
 
-  private static GroupSummary createEmptySummary(String group) {
+  public static GroupSummary createEmptySummary(String group) {
     return GroupSummary.newBuilder()
         .setGroup(group)
         .setState("Empty")

@@ -59,11 +59,12 @@ public record ShardAccess(
   }
 
   /**
-   * Passes each group that has offsets to {@code visitor}, possibly more than once, and fails if
-   * any may be missing.
+   * Passes the offset entries of all groups to {@code visitor}, and fails if any may be missing.
    */
-  void scanStoredGroups(
-      @Nullable GroupTopic after, Consumer<String> visitor, Consumer<Result<Empty>> callback) {
+  public void scanStoredGroups(
+      @Nullable GroupTopic after,
+      Consumer<GroupTopicSummary> visitor,
+      Consumer<Result<Empty>> callback) {
     topicAdmin.listGroupTopics(
         "",
         after,
@@ -78,11 +79,7 @@ public record ShardAccess(
                         ErrorCode.SHARD_UNAVAILABLE, describeGaps(listing).getFirst()));
                 return;
               }
-              listing.items().stream()
-                  .filter(entry -> entry.getOffsetCount() > 0)
-                  .map(entry -> entry.getKey().getGroup())
-                  .distinct()
-                  .forEach(visitor);
+              listing.items().forEach(visitor);
               if (listing.hasMore()) {
                 scanStoredGroups(listing.items().getLast().getKey(), visitor, callback);
               } else {

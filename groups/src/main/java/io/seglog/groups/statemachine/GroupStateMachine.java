@@ -72,6 +72,7 @@ public final class GroupStateMachine {
   private static final MemberClient RESERVATION_CLIENT = new MemberClient("", "", 4);
 
   private static final byte CLASSIC_MEMBER_TYPE = 0;
+  private static final String JOIN_TIMER_KEY_PREFIX = "join-";
 
   /** The timers of a load that concern a whole broker, and not a member. */
   private static final List<String> BROKER_TIMER_KEYS =
@@ -145,6 +146,21 @@ public final class GroupStateMachine {
   public boolean isStableClassicGroup() {
     return isStable()
         && findListing().orElseThrow().groupType().equals(Group.GroupType.CLASSIC.toString());
+  }
+
+  /** Returns whether a classic rebalance awaits joins. The last assignment then still holds. */
+  public boolean isPreparingClassicRebalance() {
+    return hasClassicState(ClassicGroupState.PREPARING_REBALANCE);
+  }
+
+  /** Gives the members the whole rebalance timeout to join, from now on. */
+  public void restartRebalanceTimeout() {
+    timer.restartTimer(JOIN_TIMER_KEY_PREFIX + group);
+  }
+
+  /** Returns the parts of a classic group's last assignment by member id. */
+  public Map<String, byte[]> collectClassicAssignments() {
+    return log.collectAssignments(group);
   }
 
   public StateMachineSnapshot takeSnapshot() {

@@ -88,6 +88,14 @@ final class LoopTimer implements CoordinatorTimer<CoordinatorRecord> {
     return timersByKey.containsKey(key);
   }
 
+  /** Has no effect unless {@code key} is scheduled. */
+  void restartTimer(String key) {
+    Timer timer = timersByKey.get(key);
+    if (timer != null) {
+      schedule(key, timer.timeoutNanos, TimeUnit.NANOSECONDS, /* retry= */ false, timer.operation);
+    }
+  }
+
   int getTimerCount() {
     return timersByKey.size();
   }

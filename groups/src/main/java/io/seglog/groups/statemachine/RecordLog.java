@@ -78,6 +78,14 @@ final class RecordLog {
     return Optional.ofNullable(recordsByKey.get(new GroupMetadataKey().setGroup(group)));
   }
 
+  Map<String, byte[]> collectAssignments(String group) {
+    var assignmentsByMemberId = new HashMap<String, byte[]>();
+    findClassicRecord(group).stream()
+        .flatMap(record -> ((GroupMetadataValue) record.value().message()).members().stream())
+        .forEach(member -> assignmentsByMemberId.put(member.memberId(), member.assignment()));
+    return assignmentsByMemberId;
+  }
+
   /** Returns the epochs by member id, which only a group of the consumer type has. */
   Map<String, Integer> collectMemberEpochs() {
     var epochsByMemberId = new HashMap<String, Integer>();

@@ -60,7 +60,7 @@ public final class GroupShards {
   private final LongSupplier localIncarnation;
   private final long startNanos;
   private final Map<Integer, Outage> outagesByShardId = new HashMap<>();
-  private long brokerStartNanos;
+  private volatile long brokerStartNanos;
   private long liveBrokerCount;
 
   public GroupShards(
@@ -83,6 +83,11 @@ public final class GroupShards {
       liveBrokerCount = countSupplier.getAsLong();
       brokerStartNanos = liveBrokerCount > previousCount ? getNanoTime() : brokerStartNanos;
     }
+  }
+
+  /** Returns whether voters of a silent shard may be about to start. Thread-safe. */
+  public boolean isClusterStarting() {
+    return getNanoTime() - brokerStartNanos < STARTUP_TIMEOUT_NANOS;
   }
 
   Environment getEnvironment() {
@@ -159,7 +164,7 @@ public final class GroupShards {
             boolean isRepeated = outage.startNanos != Long.MAX_VALUE;
             outage.startNanos = isRepeated ? outage.startNanos : probeNanos;
             outage.isConfirmed =
-                getNanoTime() - brokerStartNanos >= STARTUP_TIMEOUT_NANOS
+                !isClusterStarting()
                     && getNanoTime() - outage.requestNanos >= MIN_SILENCE_NANOS
                     && (2 * answerCount[0] >= sampledIds.size()
                         || getNanoTime() - outage.startNanos >= STARTUP_TIMEOUT_NANOS);

@@ -8,6 +8,7 @@ import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.transactions.TransactionCoordinator;
 import java.util.function.Consumer;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
@@ -23,6 +24,7 @@ record FindCoordinatorHandler(
     ClientProfile profile,
     ClientNetwork network,
     @Nullable GatewaySelector gatewaySelector,
+    boolean mayLackMetadata,
     Runnable connectionCloser) {
   void findCoordinators(FindCoordinatorRequest request, Consumer<Result<ApiMessage>> callback) {
     var response = new FindCoordinatorResponseData();
@@ -85,6 +87,9 @@ record FindCoordinatorHandler(
   }
 
   private Result<Member> findGroupCoordinator(String group) {
+    if (mayLackMetadata) {
+      return Result.ofFailure(ErrorCode.COORDINATOR_LOADING, "the cluster is restarting");
+    }
     return group.isEmpty()
         ? Result.ofValue(locator.membership().getLocalMember())
         : locator.findCoordinator(group);

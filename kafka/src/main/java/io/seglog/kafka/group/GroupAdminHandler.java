@@ -5,6 +5,7 @@ import io.seglog.groups.coordinator.HostedGroup;
 import io.seglog.groups.query.GroupLister;
 import io.seglog.groups.statemachine.GroupErrors;
 import io.seglog.groups.statemachine.GroupStateMachine;
+import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
@@ -73,26 +74,29 @@ record GroupAdminHandler(GroupService groups) {
         callback);
   }
 
-  /**
-   * Lists only this coordinator's groups, because clients concatenate the answers of all brokers.
-   */
-  void listGroups(ListGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
-    groups.listLocalGroups(result ->
-        callback.accept(
-            result.map(summaries ->
-                new ListGroupsResponseData()
-                    .setGroups(
-                        summaries.stream()
-                            .filter(group ->
-                                matchesFilter(request.data().statesFilter(), group.getState())
-                                    && matchesFilter(request.data().typesFilter(), group.getType()))
-                            .map(group ->
-                                new ListedGroup()
-                                    .setGroupId(group.getGroup())
-                                    .setGroupState(group.getState())
-                                    .setGroupType(group.getType())
-                                    .setProtocolType(group.getProtocolType()))
-                            .toList()))));
+  /** Lists only this coordinator's groups, because clients combine the answers of all brokers. */
+  void listGroups(
+      ClientProfile profile, ListGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
+    // The one library that repeats the request for single brokers also merges the groups by name.
+    groups.listLocalGroups(
+        profile.repeatsAdminRequests(),
+        result ->
+            callback.accept(
+                result.map(summaries ->
+                    new ListGroupsResponseData()
+                        .setGroups(
+                            summaries.stream()
+                                .filter(group ->
+                                    matchesFilter(request.data().statesFilter(), group.getState())
+                                        && matchesFilter(
+                                            request.data().typesFilter(), group.getType()))
+                                .map(group ->
+                                    new ListedGroup()
+                                        .setGroupId(group.getGroup())
+                                        .setGroupState(group.getState())
+                                        .setGroupType(group.getType())
+                                        .setProtocolType(group.getProtocolType()))
+                                .toList()))));
   }
 
   /**

@@ -15,6 +15,7 @@ import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +31,9 @@ import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 
 /** Registers the group APIs, and runs their handlers on the control loop. */
 public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirectory directory) {
+  /** Covers Java's backoff for a refresh, a lookup in a silent shard, and a poll of 1 s. */
+  private static final long METADATA_REFRESH_NANOS = TimeUnit.SECONDS.toNanos(4);
+
   /** Created on the connection's loop, and run on the control loop. */
   private interface Handler<R> extends BiConsumer<R, Consumer<Result<ApiMessage>>> {}
 
@@ -43,7 +47,11 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
         ApiKeys.LIST_GROUPS,
         5,
         ListGroupsRequest.class,
-        _ -> new GroupAdminHandler(groups)::listGroups);
+        call -> {
+          ClientProfile profile = call.getConnection().getProfile();
+          return (request, callback) ->
+              new GroupAdminHandler(groups).listGroups(profile, request, callback);
+        });
     // Version 6 replaces topic names with ids.
     registry.registerApi(
         ApiKeys.TXN_OFFSET_COMMIT,
@@ -87,8 +95,20 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
             profile,
             call.getConnection().getNetwork(),
             selector,
+            mayLackMetadata(call.getConnection()),
             createCloser(call))
         ::findCoordinators;
+  }
+
+  /**
+   * A Java consumer that reaches no broker discards its metadata. If it finds its coordinator
+   * before a call of {@code poll} has begun with new metadata, it takes its topics as deleted, and
+   * drops its positions in a rebalance. No request shows that such a call has begun.
+   */
+  private boolean mayLackMetadata(KafkaConnection connection) {
+    return connection.getProfile().dropsTopicWithoutPartitions()
+        && context.getNanoTime() - connection.getAcceptNanos() < METADATA_REFRESH_NANOS
+        && context.broker().groups().getLocalCoordinator().isClusterRestarting();
   }
 
   private Handler<OffsetFetchRequest> createFetchHandler(KafkaCall<OffsetFetchRequest> call) {

@@ -34,17 +34,20 @@ import org.jspecify.annotations.Nullable;
 final class RouteHints {
   static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final long HINT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
+  static final long HINT_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int BYTES_PER_HINT = 256;
 
-  /** {@code topic} is empty if no source knows the topic, or one knows that it is deleted. */
-  private record Hint(Optional<TopicInfo> topic, long expiryNanos) {}
+  /**
+   * @param topic empty if no source knows the topic, or one knows that it is deleted
+   * @param isAbsent whether a replica has answered, and no replica has the topic
+   */
+  record Hint(Optional<TopicInfo> topic, boolean isAbsent, long expiryNanos) {}
 
   private final AdapterContext context;
   private final TopicDirectory directory;
   private final LruCache<String, Hint> hintsByName;
   private final LongAdder hintCount;
-  private final Map<String, List<Consumer<Optional<TopicInfo>>>> waitersByName = new HashMap<>();
+  private final Map<String, List<Consumer<Hint>>> waitersByName = new HashMap<>();
 
   RouteHints(AdapterContext context, TopicDirectory directory) {
     this.context = context;
@@ -67,7 +70,7 @@ final class RouteHints {
   }
 
   /** Reports inline unless this is the outage's first request for {@code name}. */
-  void findRoutes(String name, Consumer<Optional<TopicInfo>> callback) {
+  void findRoutes(String name, Consumer<Hint> callback) {
     hintCount.increment();
     Hint hint = hintsByName.findValue(name);
     long expiredNanos = hint == null ? Long.MAX_VALUE : context.getNanoTime() - hint.expiryNanos();
@@ -76,10 +79,10 @@ final class RouteHints {
       return;
     }
     if (expiredNanos > 0) {
-      storeHint(name, hint.topic());
+      storeHint(name, hint.topic(), hint.isAbsent());
       queryReplicas(name, _ -> {});
     }
-    callback.accept(hint.topic());
+    callback.accept(hint);
   }
 
   /**
@@ -107,9 +110,8 @@ final class RouteHints {
   }
 
   /** Requests share a running query, because each reply is a copy of all the topic's routes. */
-  private void queryReplicas(String name, Consumer<Optional<TopicInfo>> callback) {
-    List<Consumer<Optional<TopicInfo>>> waiters =
-        waitersByName.computeIfAbsent(name, _ -> new ArrayList<>());
+  private void queryReplicas(String name, Consumer<Hint> callback) {
+    List<Consumer<Hint>> waiters = waitersByName.computeIfAbsent(name, _ -> new ArrayList<>());
     waiters.add(callback);
     if (waiters.size() > 1) {
       return;
@@ -130,14 +132,20 @@ final class RouteHints {
                 REPLICA_TIMEOUT_NANOS,
                 done),
         replies -> {
-          Optional<TopicInfo> topic = selectRoutes(replies, directory.findCachedTopic(name));
-          storeHint(name, topic);
+          boolean isAbsent =
+              replies.stream().noneMatch(Result::isSuccess)
+                  && replies.stream()
+                      .anyMatch(reply -> reply.hasErrorCode(ErrorCode.UNKNOWN_TOPIC));
+          Hint hint =
+              storeHint(name, selectRoutes(replies, directory.findCachedTopic(name)), isAbsent);
           waitersByName.remove(name);
-          waiters.forEach(waiter -> waiter.accept(topic));
+          waiters.forEach(waiter -> waiter.accept(hint));
         });
   }
 
-  private void storeHint(String name, Optional<TopicInfo> topic) {
-    hintsByName.putValue(name, new Hint(topic, context.getNanoTime() + HINT_LIFETIME_NANOS));
+  private Hint storeHint(String name, Optional<TopicInfo> topic, boolean isAbsent) {
+    var hint = new Hint(topic, isAbsent, context.getNanoTime() + HINT_LIFETIME_NANOS);
+    hintsByName.putValue(name, hint);
+    return hint;
   }
 }

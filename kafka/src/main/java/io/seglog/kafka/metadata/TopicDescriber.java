@@ -31,6 +31,8 @@ record TopicDescriber(
     TopicCreator creator,
     RecoveryRequester recoveries,
     ReplicaLister replicas) {
+  private static final Route UNKNOWN_ROUTE =
+      Route.newBuilder().setLeaderId(MetadataResponse.NO_LEADER_ID).build();
   private static final long FAILOVER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -119,13 +121,19 @@ record TopicDescriber(
 
   /** Describes each partition as offline, with an unknown leader epoch. */
   static MetadataResponseTopic describeWithoutLeaders(TopicSummary topic) {
-    return describePartitions(
-        TopicInfo.newBuilder()
-            .setName(topic.getName())
-            .setTopicId(topic.getTopicId())
-            .addAllRoutes(Collections.nCopies(topic.getRangeCount(), Route.getDefaultInstance()))
-            .build(),
-        _ -> removeLeader(new MetadataResponsePartition()));
+    return describePartitions(createWithoutLeaders(topic), _ -> createOfflinePartition());
+  }
+
+  static TopicInfo createWithoutLeaders(TopicSummary topic) {
+    return TopicInfo.newBuilder()
+        .setName(topic.getName())
+        .setTopicId(topic.getTopicId())
+        .addAllRoutes(Collections.nCopies(topic.getRangeCount(), UNKNOWN_ROUTE))
+        .build();
+  }
+
+  private static MetadataResponsePartition createOfflinePartition() {
+    return removeLeader(new MetadataResponsePartition());
   }
 
   /** The replica lists stay, so the first replica still is the range's leader. */
@@ -156,6 +164,9 @@ record TopicDescriber(
   }
 
   private MetadataResponsePartition describeRoute(Route route) {
+    if (route.getLeaderId() == UNKNOWN_ROUTE.getLeaderId()) {
+      return createOfflinePartition();
+    }
     List<Integer> replicaIds = replicas.listReplicaIds(route);
     MetadataResponsePartition partition = describeLeader(route).setReplicaNodes(replicaIds);
     for (Integer brokerId : replicaIds) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.simulation.SimulatedKafkaClient;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
@@ -142,17 +144,25 @@ final class ClassicMember {
   }
 
   SyncGroupResponseData syncGroup(byte[] assignment) {
-    var part =
-        new SyncGroupRequestData.SyncGroupRequestAssignment()
-            .setMemberId(memberId)
-            .setAssignment(assignment);
+    return syncGroup(Map.of(memberId, assignment));
+  }
+
+  SyncGroupResponseData syncGroup(Map<String, byte[]> assignmentsByMemberId) {
+    List<SyncGroupRequestData.SyncGroupRequestAssignment> parts =
+        new TreeMap<>(assignmentsByMemberId)
+            .entrySet().stream()
+                .map(entry ->
+                    new SyncGroupRequestData.SyncGroupRequestAssignment()
+                        .setMemberId(entry.getKey())
+                        .setAssignment(entry.getValue()))
+                .toList();
     return (SyncGroupResponseData)
         client.callApi(
             new SyncGroupRequestData()
                 .setGroupId(GroupCluster.GROUP)
                 .setMemberId(memberId)
                 .setGenerationId(generation)
-                .setAssignments(List.of(part)),
+                .setAssignments(parts),
             3);
   }
 

@@ -407,15 +407,65 @@ class GroupTopicChangeTest {
     assertThat(fetchKafkaOffset()).isZero();
   }
 
-  @Test
-  void stopsStartingUncommittedRangeAtFirstRecordAfterFiveMinutes() {
-    new ClassicMember(cluster, JAVA, TOPIC).takeRanges(TOPIC, 1);
+  /** A static member's session outlasts its process, so it can return after any delay. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 400})
+  void stopsStartingUncommittedRangeAtFirstRecordFiveMinutesAfterItsOwnerHasFetched(
+      int absenceSeconds) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC, "instance");
+    member.takeRanges(TOPIC, 1);
     recreateTopic();
+    cluster.appendRecords(TOPIC, 0, 3);
+    cluster.simulator.runFor(Duration.ofSeconds(absenceSeconds));
+    member.reconnect(JAVA);
+    assertThat(member.takeRanges(TOPIC, 1)).isEmpty();
+    assertThat(member.takeRanges(TOPIC, 1)).hasSize(1);
+    assertThat(ClassicMember.fetchOffset(member.client, TOPIC, 5)).isZero();
 
     cluster.simulator.runFor(Duration.ofSeconds(290));
     assertThat(fetchKafkaOffset()).isZero();
     cluster.simulator.runFor(Duration.ofSeconds(30));
     assertThat(fetchKafkaOffset()).isEqualTo(-1);
+  }
+
+  /** Without an offset, {@code latest} would skip the records that precede the rebalance. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsRangeThatIsAddedUnderReadersAtFirstRecord(boolean killsCoordinator) {
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    fetchKafkaOffset();
+    if (killsCoordinator) {
+      cluster.getCoordinator().getMachine().killProcess();
+    }
+    cluster.<TopicInfo>awaitValue(
+        callback -> cluster.admin.alterTopic(TOPIC, 2, Map.of(), Set.of(), callback));
+    cluster.appendRecords(TOPIC, 1, 3);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    member.reconnect(JAVA);
+    assertThat(member.takeRanges(TOPIC, 2)).hasSize(2);
+
+    var fetch = GroupRequests.createOffsetFetch(TOPIC);
+    fetch.topics().getFirst().setPartitionIndexes(List.of(1));
+    var response = (OffsetFetchResponseData) member.client.callApi(fetch, 5);
+
+    assertThat(response.topics().getFirst().partitions().getFirst().committedOffset()).isZero();
+  }
+
+  /** A member with {@code earliest} sends the same requests, and needs offset 0 instead of 1. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void keepsLatestPositionAcrossRebalanceBeforeFirstCommit() {
+    cluster.appendRecords(TOPIC, 0, 1);
+    var member = new ClassicMember(cluster, JAVA, TOPIC);
+    member.takeRanges(TOPIC, 1);
+    ClassicMember.fetchOffset(member.client, TOPIC, 5);
+    cluster.appendRecords(TOPIC, 0, 3);
+    member.takeRanges(TOPIC, 1);
+
+    long offset = ClassicMember.fetchOffset(member.client, TOPIC, 5);
+
+    assertAll(() -> assertThat(offset).isOne());
   }
 
   @Test

@@ -4,18 +4,23 @@ import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +103,80 @@ class PatternOutageTest {
     boolean isListed = isTopicListedWithPartitions();
 
     assertAll(() -> assertThat(isListed).isTrue());
+  }
+
+  /** A Java leader rebalances if a named topic loses its partitions. */
+  @Test
+  void keepsPartitionsOfNamedTopicIfNoReplicaAnswers() {
+    killBrokers(voterIds);
+
+    for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
+      if (broker.isReady()) {
+        assertThat(countNamedPartitions(broker)).contains(1);
+      }
+    }
+  }
+
+  /** The restarted voter has no leader to tell it which entries are committed. */
+  @Test
+  void keepsPartitionsIfOnlyReplicaHasRestarted() {
+    member.leaveGroup();
+    cluster.simulator.runFor(Duration.ofSeconds(130)); // No coordinator knows the topic any more.
+    killBrokers(voterIds);
+    SimulatedBroker voter = cluster.brokers.findBroker(voterIds.getFirst()).orElseThrow();
+    voter.restartProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+
+    assertThat(countNamedPartitions(voter)).contains(1);
+    assertThat(isTopicListedWithPartitions()).isTrue();
+  }
+
+  /** Without a response, the client keeps the partitions that it knows. */
+  @Test
+  void removesNoPartitionWhileClusterStartsWithoutVotersOfTopic() {
+    killBrokers(cluster.brokers.getBrokers().stream().map(SimulatedBroker::getId).toList());
+    List<SimulatedBroker> others =
+        cluster.brokers.getBrokers().stream()
+            .filter(broker -> !voterIds.contains(broker.getId()))
+            .toList();
+    others.forEach(SimulatedBroker::restartProcess);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    List<SimulatedBroker> readyBrokers = others.stream().filter(SimulatedBroker::isReady).toList();
+
+    assertThat(countNamedPartitions(readyBrokers.getFirst())).isNotEqualTo(Optional.of(0));
+    SimulatedKafkaClient client = cluster.connectKafkaClient(readyBrokers.getLast(), JAVA);
+    client.sendRequest(new MetadataRequestData().setTopics(null), 12);
+    assertThat(client.awaitResponse().map(this::countPartitions)).isNotEqualTo(Optional.of(0));
+  }
+
+  /** The coordinator evaluates this pattern, and its listings lack the topic's shard. */
+  @Test
+  void leavesUncommittedRangeWithKip848PatternMemberInLongOutage() {
+    member.leaveGroup();
+    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(topic, callback));
+    cluster.createTopic(topic, 1);
+    cluster.appendRecords(topic, 0, 1);
+    cluster.simulator.runFor(Duration.ofSeconds(10));
+    SimulatedKafkaClient client = cluster.connectKafkaClient();
+    var heartbeat = GroupRequests.createJoin().setSubscribedTopicRegex(topic);
+    int rangeCount = 0;
+    for (int second = 0; second < 180; second++) {
+      var response = (ConsumerGroupHeartbeatResponseData) client.callApi(heartbeat, 1);
+      assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
+      heartbeat.setMemberEpoch(response.memberEpoch()).setTopicPartitions(null);
+      if (response.assignment() != null) {
+        rangeCount = response.assignment().topicPartitions().size();
+      }
+      if (second == 30) {
+        client.callApi(GroupRequests.createOffsetFetch(topic), 5);
+        voterIds.forEach(
+            id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
+      }
+      if (second >= 30) {
+        assertThat(rangeCount).as("ranges at second=%d", second).isOne();
+      }
+      cluster.simulator.runFor(Duration.ofSeconds(1));
+    }
   }
 
   @Test
@@ -184,6 +263,23 @@ class PatternOutageTest {
     cluster.connectKafkaClient(JAVA).callApi(request, 5);
     assertThat(isTopicListedWithPartitions()).isFalse();
     cluster.simulator.runFor(Duration.ofSeconds(3));
+  }
+
+  /** Returns nothing if the broker closes the connection. */
+  private Optional<Integer> countNamedPartitions(SimulatedBroker broker) {
+    SimulatedKafkaClient client = cluster.connectKafkaClient(broker, JAVA);
+    client.sendRequest(
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName(topic))),
+        12);
+    return client.awaitResponse().map(this::countPartitions);
+  }
+
+  private int countPartitions(ApiMessage response) {
+    return ((MetadataResponseData) response)
+        .topics().stream()
+            .filter(entry -> entry.name().equals(topic))
+            .mapToInt(entry -> entry.partitions().size())
+            .sum();
   }
 
   private static boolean isConnected(SimulatedKafkaClient client) {

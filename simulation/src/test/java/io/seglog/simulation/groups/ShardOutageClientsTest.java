@@ -13,6 +13,7 @@ import io.seglog.simulation.SimulatedKafkaClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.Metadata;
@@ -400,11 +401,100 @@ class ShardOutageClientsTest {
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
 
-    // Java retries that refusal before it joins, which would stall the rebalance for a new member.
+    // Java retries that refusal before it joins, which would stall a rebalance that is not
+    // deferred.
     ClassicMember newMember = createMember(JAVA);
     newMember.client.sendRequest(newMember.createJoin(), 5);
     cluster.simulator.runFor(Duration.ofSeconds(1));
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1))
+        .isEqualTo(
+            isInAffectedTopic ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** The member would drop its position, and apply {@code latest} only after the outage. */
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 20, false",
+    "librdkafka, 0, false",
+    "kafka-python, 20, false",
+    "apache-kafka-java, 20, true"
+  })
+  void defersRebalanceForNewMemberWhileOwnerHasUnknownPosition(
+      String library, int joinDelaySeconds, boolean movesCoordinator) {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    cluster.appendRecords(healthyTopic, 0, 1);
+    ClassicMember member = startMember(library);
+    ClassicMember newMember = createMember(library);
+    killVoters();
+    cluster.simulator.runFor(Duration.ofSeconds(joinDelaySeconds));
+    newMember.client.sendRequest(newMember.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect(library);
+    }
+
+    assertStableBeyondRebalanceTimeout(member);
+    assertThat(member.commitOffset(healthyTopic, 1)).isEqualTo(Errors.NONE);
+
+    restartShard();
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** A deferral would make the next owner of an uncommitted healthy range skip records instead. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersRebalanceAfterLeaveUnlessHealthyRangeLacksOwnerAndOffset(boolean isCommitted) {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    cluster.appendRecords(healthyTopic, 0, 1);
+    ClassicMember member = startMember("librdkafka");
+    ClassicMember other = createMember("librdkafka");
+    other.client.sendRequest(other.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+    member.joinGroup();
+    other.awaitJoin();
+    member.syncGroup(
+        Map.of(
+            member.memberId,
+            ClassicMember.encodeAssignment(AFFECTED_TOPIC, 1),
+            other.memberId,
+            ClassicMember.encodeAssignment(healthyTopic, 1)));
+    other.syncGroup(Map.of());
+    ClassicMember.fetchOffset(member.client, AFFECTED_TOPIC, 5);
+    ClassicMember.fetchOffset(other.client, healthyTopic, 5);
+    if (isCommitted) {
+      assertThat(other.commitOffset(healthyTopic, 1)).isEqualTo(Errors.NONE);
+    }
+    stopShard();
+
+    other.leaveGroup();
+
+    if (isCommitted) {
+      assertStableBeyondRebalanceTimeout(member);
+    } else {
+      assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    }
+  }
+
+  @Test
+  void rebalancesForNewMemberOnceOwnerOfUnknownPositionHasLeft() {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    ClassicMember member = startMember("librdkafka");
+    stopShard();
+    ClassicMember newMember = createMember("librdkafka");
+    newMember.client.sendRequest(newMember.createJoin(), 5);
+    assertStableBeyondRebalanceTimeout(member);
+
+    member.leaveGroup();
+
+    newMember.awaitJoin();
+  }
+
+  private void assertStableBeyondRebalanceTimeout(ClassicMember member) {
+    for (int count = 0; count < 30; count++) {
+      assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
+      cluster.simulator.runFor(Duration.ofSeconds(3));
+    }
   }
 
   @ParameterizedTest
@@ -703,9 +793,13 @@ class ShardOutageClientsTest {
     assertThat(cluster.fetchTopic(AFFECTED_TOPIC).hasFailure()).isFalse();
   }
 
-  private void stopShard() {
+  private void killVoters() {
     failingIds.forEach(
         id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
+  }
+
+  private void stopShard() {
+    killVoters();
     cluster.simulator.runFor(Duration.ofSeconds(20));
     // A fetch of the group's own offsets would tell the coordinator that a member waits for them.
     var fetch = GroupFetchRequest.newBuilder().setGroup("observer").addTopics(AFFECTED_TOPIC);

@@ -2,6 +2,7 @@ package io.seglog.simulation.kafka;
 
 import static io.seglog.simulation.fixture.ClusterFixture.TOPIC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.common.TopicRange;
 import io.seglog.client.consumer.ConsumerConfig;
@@ -38,6 +39,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An acknowledged trim or delete holds for every later read, and for running consumers. */
 class StaleReadTest {
@@ -252,6 +255,19 @@ class StaleReadTest {
     assertThat(client.fetchPartition(TOPIC, "", 2).errorCode())
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
     assertThat(FetchResponse.recordsSize(client.fetchPartition(TOPIC, "", 2))).isPositive();
+  }
+
+  /** The fetch equals that of {@link #servesSeekIntoLastReadOfDeletedTopic}, which is valid. */
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void resetsPositionWithoutEpochInRecreatedTopic() {
+    recreateTopic();
+    fixture.appendRecords(2 * RECORD_COUNT);
+    SimulatedKafkaClient client = connectClient(fixture.listActiveReplicas().getFirst(), "unknown");
+
+    PartitionData response = client.fetchPartition(TOPIC, "", RECORD_COUNT);
+
+    assertAll(() -> assertThat(FetchResponse.recordsSize(response)).isZero());
   }
 
   /** Returns an idle connection that has read the deleted topic from the new topic's leader. */

@@ -144,6 +144,8 @@ public final class HintStore {
   private void saveIfDue() {
     long version =
         digest.table().getTopologyVersion()
+            // The next run compares the peers' incarnations, to detect a restart of all brokers.
+            + digest.table().getRestartCount()
             + digest.shards().getVersion()
             + digest.settings().getVersion()
             + digest.settings().getQuotaEstimateVersion()
