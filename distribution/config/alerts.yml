@@ -82,6 +82,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot refresh the keys that sign tokens."}
+      - alert: SeglogInvalidSecurityFile
+        expr: seglog_security_invalid_files > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} ignores an invalid security file, and could not start with it."}
       - alert: SeglogSlowBroker
         # The median is that of the brokers with appends, so an overload of all of them blames none.
         expr: >-

@@ -33,6 +33,8 @@ public record Member(
         && first.hasDegradation() == second.hasDegradation()
         && first.getHasCutLink() == second.getHasCutLink()
         && first.getAccessPolicyLags() == second.getAccessPolicyLags()
+        && first.getCannotWriteShards() == second.getCannotWriteShards()
+        && first.getHasInvalidSecurityFile() == second.getHasInvalidSecurityFile()
         && first.getStorageDown() == second.getStorageDown()
         && first.getReplicasAudited() == second.getReplicasAudited();
   }

@@ -77,7 +77,7 @@ public final class BrokerSecurity implements TlsPolicy {
     metrics.registerGauge(
         "security_invalid_files",
         "Security files whose latest content was refused.",
-        directory::countInvalidFiles);
+        this::countInvalidFiles);
     tokenKeys =
         settings.getValue(OAuthSettings.JWKS).isEmpty()
             ? null
@@ -105,6 +105,12 @@ public final class BrokerSecurity implements TlsPolicy {
           });
     }
     eventLoop.scheduleRepeating(EVICTION_INTERVAL_NANOS, this::evictIdlePrincipals);
+  }
+
+  /** Counts the files that would stop a start, whose previous content is still in use. */
+  public long countInvalidFiles() {
+    return directory.countInvalidFiles()
+        + (tokenKeys != null && tokenKeys.hasInvalidFile() ? 1 : 0);
   }
 
   public SaslMechanisms getMechanisms() {

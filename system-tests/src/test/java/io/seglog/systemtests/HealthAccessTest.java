@@ -17,6 +17,27 @@ import org.junit.jupiter.api.io.TempDir;
 class HealthAccessTest {
   private static final String TOPIC = "secret.plans";
 
+  @Test
+  void blocksStopOfBrokerThatCouldNotStartWithItsSecurityFile(@TempDir Path directory)
+      throws IOException {
+    SecurityFiles files = new SecurityFiles(directory).createDirectory();
+    try (var cluster = new TestCluster(3, files.getBrokerSettings())) {
+      cluster.startCluster();
+      cluster.waitUntilHealthy();
+
+      files.appendLines("users.conf", "twice certificate", "twice certificate");
+
+      TestCluster.waitUntil(
+          "the broker is not safe to stop",
+          () -> cluster.runCommand("broker status 1").output().contains("could not start again"));
+      assertThat(cluster.runCommand("cluster status").output()).contains("invalid file");
+      assertThat(files.readMetric(cluster.readState().getBroker(1), "security_invalid_files"))
+          .isOne();
+      files.removeLines("users.conf", "twice");
+      cluster.waitUntilHealthy();
+    }
+  }
+
   /** Of six brokers, each shard has five voters and so keeps its quorum without any two. */
   @Test
   void namesStalledTopicOnlyToPrincipalsThatMayDescribeIt(@TempDir Path directory)

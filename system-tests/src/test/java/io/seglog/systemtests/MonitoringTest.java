@@ -98,6 +98,8 @@ class MonitoringTest {
             .map(MatchResult::group)
             // Only a broker with OAuth exports this one, which KafkaLoginTest checks.
             .filter(name -> !name.equals("seglog_security_jwks_stale"))
+            // Only a secured one exports this, which HealthAccessTest checks.
+            .filter(name -> !name.equals("seglog_security_invalid_files"))
             // These have no series yet, and SlowTeamTest checks them.
             .filter(name -> !SlowTeamTest.METRIC_NAMES.contains(name))
             .toList();

@@ -27,7 +27,7 @@ record BrokerReport(Summary broker, boolean safeToStop, List<String> problems) {
             admin
                 .getBrokerStatus(brokerId)
                 .thenCombine(
-                    admin.getClusterHealth(),
+                    admin.getClusterHealth(List.of(brokerId)),
                     (status, health) -> createReport(brokerId, status, health)));
     terminal.printResult(
         options.json,

@@ -50,6 +50,7 @@ public final class JwksCache {
   private final List<Runnable> waiters = new ArrayList<>();
   private volatile Snapshot snapshot;
   private String loggedFailure = "";
+  private boolean readsFile;
 
   JwksCache(JwksSource source, String location, long refreshIntervalNanos, Clock clock) {
     this.source = source;
@@ -77,6 +78,7 @@ public final class JwksCache {
     } else {
       Path file = directory.resolve(location);
       cache = new JwksCache(JwksSource.fromFile(file), file.toString(), FILE_INTERVAL_NANOS, clock);
+      cache.readsFile = true;
       cache.snapshot =
           new Snapshot(cache.requireKeys(cache.loadKeys()), clock.getNanoTime(), false);
     }
@@ -114,6 +116,10 @@ public final class JwksCache {
     }
     takeWaiters().forEach(Runnable::run);
     return !snapshot.keys.equals(previous.keys);
+  }
+
+  public boolean hasInvalidFile() {
+    return readsFile && snapshot.isStale;
   }
 
   Snapshot getSnapshot() {

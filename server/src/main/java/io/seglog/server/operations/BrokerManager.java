@@ -25,7 +25,10 @@ import java.util.function.Consumer;
  * only the data directory or the state version that it observed.
  */
 record BrokerManager(
-    MembershipService membership, BrokerCaller caller, ClusterHealthService healthService) {
+    MembershipService membership,
+    BrokerCaller caller,
+    ClusterHealthService healthService,
+    ExclusionIntents intents) {
   private static final Result<ManageBrokerResponse> COMPLETE =
       Result.ofValue(ManageBrokerResponse.getDefaultInstance());
   private static final Result<ManageBrokerResponse> NEWER_DIRECTORY =
@@ -333,18 +336,49 @@ record BrokerManager(
                 forwardRequest(
                     command, command.getRequest().toBuilder().setStorageId(storage.getStorageId()))
             : () -> membership.declareLost(storage, exclusionCallback);
-    Consumer<Result<Empty>> lastStep =
-        Result.forwardFailure(command::sendResult, _ -> command.runIfAwaited(exclusion));
     new LossVerifier(membership, caller)
         .verifyLoss(
             storage,
-            result -> {
-              if (result.isSuccess() && !command.getRequest().getAcceptsShardLoss()) {
-                new QuorumGuard(membership, caller).checkExclusion(storage, lastStep);
+            Result.forwardFailure(
+                command::sendResult, _ -> guardExclusion(command, storage, exclusion)));
+  }
+
+  private void guardExclusion(Command command, BrokerIdentity storage, Runnable exclusion) {
+    if (membership.isLost(storage)) {
+      command.runIfAwaited(exclusion);
+      return;
+    }
+    ExclusionIntents.Announcement announcement = intents.createAnnouncement(storage);
+    Consumer<Result<Empty>> lastStep =
+        check -> {
+          if (check.isSuccess()) {
+            command.runIfAwaited(() -> excludeIfValid(command, announcement, exclusion));
+          } else {
+            announcement.withdrawIntent();
+            command.sendResult(Result.ofFailure(check.getFailure()));
+          }
+        };
+    announcement.sendIntent(
+        Result.forwardFailure(
+            lastStep,
+            intendedStorages -> {
+              if (command.getRequest().getAcceptsShardLoss()) {
+                lastStep.accept(Result.DONE);
               } else {
-                lastStep.accept(result);
+                new QuorumGuard(membership, caller)
+                    .checkExclusion(storage, intendedStorages, lastStep);
               }
-            });
+            }));
+  }
+
+  private static void excludeIfValid(
+      Command command, ExclusionIntents.Announcement announcement, Runnable exclusion) {
+    if (announcement.isValid()) {
+      exclusion.run();
+    } else {
+      command.sendResult(
+          Result.ofFailure(ErrorCode.TIMEOUT, "the checks of the request have expired; repeat it"));
+    }
   }
 
   /** An exclusion stops its broker, so another one must store and gossip it. */

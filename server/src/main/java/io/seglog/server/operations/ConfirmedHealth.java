@@ -18,13 +18,16 @@ final class ConfirmedHealth {
   private final MembershipService membership;
   private final ClusterHealthService healthService;
   private final ConnectionCheck connectionCheck;
+  private final VoterLinkCheck linkCheck;
   private final SharedHealthCheck sharedCheck =
       new SharedHealthCheck(Runnable::run, this::checkHealth);
 
   ConfirmedHealth(
       MembershipService membership,
       ClusterHealthService healthService,
-      ConnectionCheck connectionCheck) {
+      ConnectionCheck connectionCheck,
+      VoterLinkCheck linkCheck) {
+    this.linkCheck = linkCheck;
     this.membership = membership;
     this.healthService = healthService;
     this.connectionCheck = connectionCheck;
@@ -40,17 +43,19 @@ final class ConfirmedHealth {
         FanOut.<Consumer<Consumer<Result<ClusterHealth>>>, ClusterHealth>collectResults(
             List.of(
                 done -> healthService.getHealth(request, done),
-                done -> connectionCheck.checkConnections(silentIds, done)),
+                done -> connectionCheck.checkConnections(silentIds, done),
+                done -> linkCheck.checkLinks(request, silentIds, done)),
             Consumer::accept,
             result ->
-                callback.accept(
-                    result.map(parts ->
-                        addSilence(
-                            parts.getFirst().toBuilder()
-                                .mergeFrom(parts.getLast())
-                                .putAllStopBlockers(parts.getFirst().getStopBlockersMap())
-                                .build(),
-                            silentIds)))));
+                callback.accept(result.map(parts -> addSilence(mergeParts(parts), silentIds)))));
+  }
+
+  /** A broker keeps the stop blocker of the earliest part. */
+  private static ClusterHealth mergeParts(List<ClusterHealth> parts) {
+    var health = ClusterHealth.newBuilder();
+    parts.forEach(health::mergeFrom);
+    parts.reversed().forEach(part -> health.putAllStopBlockers(part.getStopBlockersMap()));
+    return health.build();
   }
 
   private ClusterHealth addSilence(ClusterHealth health, List<Integer> silentIds) {

@@ -62,6 +62,7 @@ final class DiskProbe {
       ByteBuffer.allocateDirect(2 * Disk.BLOCK_SIZE_BYTES).alignedSlice(Disk.BLOCK_SIZE_BYTES);
   private final Map<String, String> readablePathsByDirectory = new HashMap<>();
   private int writtenDirectoryIndex;
+  private volatile boolean lacksSpace;
 
   /** The shorter of the last two write probes, which ignores a single slow one. */
   private long syncNanos;
@@ -113,6 +114,11 @@ final class DiskProbe {
   /** Returns the recent duration of a synced write, which is known even if the stores are idle. */
   long getSyncNanos() {
     return syncNanos;
+  }
+
+  /** Returns whether a file that grows would now wait for space, also on an idle broker. */
+  boolean lacksSpace() {
+    return lacksSpace;
   }
 
   SegmentStore.Health getHealth() {
@@ -197,7 +203,8 @@ final class DiskProbe {
 
   /** A full disk is no failure: it still serves reads and deletes. */
   private void writeAndRead(String directory) throws IOException {
-    if (disk.getFreeBytes() < MIN_FREE_BYTES) {
+    lacksSpace = disk.getFreeBytes() < MIN_FREE_BYTES;
+    if (lacksSpace) {
       return;
     }
     String path = directory + "/" + Disk.PROBE_FILE_NAME;
@@ -217,6 +224,7 @@ final class DiskProbe {
       if (!Disk.isExhaustion(e)) {
         throw e;
       }
+      lacksSpace = true;
     } finally {
       hasProgressed.set(true);
       disk.deleteFile(path);

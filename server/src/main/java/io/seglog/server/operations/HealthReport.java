@@ -5,6 +5,7 @@ import io.seglog.membership.Membership;
 import io.seglog.membership.placement.FailureDomains;
 import io.seglog.metadata.hosting.placement.ShardPlacement;
 import io.seglog.metadata.state.ReplicaSet;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Problem;
@@ -157,7 +158,7 @@ final class HealthReport {
             .filter(voter ->
                 voter.getReachable()
                     && !voter.getLost()
-                    && !isStorageDown(voter.getMember().getBrokerId())
+                    && !isUnableToWrite(voter.getMember().getBrokerId())
                     && voter.getRecoveryState() == RecoveryState.RECOVERED)
             .map(voter -> voter.getMember().getBrokerId())
             .toList();
@@ -173,9 +174,10 @@ final class HealthReport {
   }
 
   /** An idle voter answers heartbeats without its disk, and fails at the next write. */
-  private boolean isStorageDown(int brokerId) {
+  private boolean isUnableToWrite(int brokerId) {
     Member member = membership.findMember(brokerId);
-    return member != null && member.load().getStorageDown();
+    return member != null
+        && (member.load().getStorageDown() || member.load().getCannotWriteShards());
   }
 
   ClusterHealth buildHealth() {
@@ -203,6 +205,8 @@ final class HealthReport {
     addTwoCopyProblem();
     addColocationProblem();
     addBrokerProblems();
+    addInvalidFileProblem();
+    blockStopsBesideStoppingBrokers();
     if (unavailableShardIds.isEmpty() && !hasUnknownMembers) {
       health.addAllStorageIds(storageIds);
     }
@@ -252,6 +256,28 @@ final class HealthReport {
         "brokers that refuse new producers at a limit on producer state: ",
         "reuse producers, add ranges to their topic, or raise the heap size; their error names the"
             + " limit");
+  }
+
+  private void addInvalidFileProblem() {
+    Predicate<Member> isAffected =
+        member -> !member.isDead() && member.load().getHasInvalidSecurityFile();
+    addBrokerProblem(
+        isAffected,
+        "brokers that ignore an invalid file in security.dir, and could not start with it: ",
+        "correct the file that the log of each names");
+    blockStops(
+        listBrokerIds(isAffected), "it could not start again with an invalid file in security.dir");
+  }
+
+  /** The shards still count the votes and copies of a broker whose exit is certain. */
+  private void blockStopsBesideStoppingBrokers() {
+    List<Integer> stoppingIds =
+        listBrokerIds(member -> !member.isDead() && member.state() == BrokerState.STOPPING);
+    if (!stoppingIds.isEmpty()) {
+      blockRemainingStops(
+          member -> !stoppingIds.contains(member.getBrokerId()),
+          "other brokers are stopping: " + formatIds(stoppingIds));
+    }
   }
 
   private void addVoterCountProblem(int expectedVoterCount) {

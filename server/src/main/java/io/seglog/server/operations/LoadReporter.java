@@ -5,6 +5,7 @@ import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.replication.RangeLoad;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.metrics.Metrics;
+import io.seglog.security.BrokerSecurity;
 import io.seglog.server.Broker;
 import io.seglog.server.degradation.DegradationDetector;
 import io.seglog.storage.SegmentStore;
@@ -69,6 +70,7 @@ final class LoadReporter {
             || health == SegmentStore.Health.FAILED;
     storageDownNanos =
         isStorageDown ? storageDownNanos + Math.min(elapsedNanos, INTERVAL_NANOS) : 0;
+    BrokerSecurity security = broker.context().security();
     BrokerLoad.Builder load = memorySampler.sampleMemory();
     degradationDetector.sampleDegradation(load);
     broker
@@ -88,6 +90,9 @@ final class LoadReporter {
                         || isStorageDown
                         || !broker.controlLoop().shardHost().isStorageHealthy()
                         || load.getRefusesSegments())
+                .setCannotWriteShards(
+                    diskProbe.lacksSpace() || !broker.controlLoop().shardHost().isStorageHealthy())
+                .setHasInvalidSecurityFile(security != null && security.countInvalidFiles() > 0)
                 .setAccessPolicyLags(broker.controlLoop().access().isLagging())
                 .setHasCutLink(broker.kafkaListener().hasCutLink())
                 .setDiskFull(

@@ -22,10 +22,16 @@ public final class OperatorServices {
             caller,
             new LocalBrokerState(broker.controlLoop().membership(), caller),
             diskProbe);
-    var manager = new BrokerManager(broker.controlLoop().membership(), caller, healthService);
+    var intents = new ExclusionIntents(caller);
+    var manager =
+        new BrokerManager(broker.controlLoop().membership(), caller, healthService, intents);
+    var linkCheck = new VoterLinkCheck(broker.controlLoop().membership().getShardMap(), caller);
     var confirmedHealth =
         new ConfirmedHealth(
-            broker.controlLoop().membership(), healthService, new ConnectionCheck(caller));
+            broker.controlLoop().membership(),
+            healthService,
+            new ConnectionCheck(caller),
+            linkCheck);
     var sealer = new UncleanSealer(broker, caller);
     var uncleanRebuilder = new UncleanRangeRebuilder(broker, caller, sealer);
     rpc.registerMethod(
@@ -41,6 +47,12 @@ public final class OperatorServices {
                 call.getChannel()
                     .getState(CommandSession.class, CommandSession::new)
                     .createCommand(call)));
+    rpc.registerMethod(
+        VoterLinkCheck.CHECK_LINKS,
+        call -> linkCheck.probeBrokers(call.getRequest(), call::sendResult));
+    rpc.registerMethod(
+        ExclusionIntents.ANNOUNCE_EXCLUSION,
+        call -> call.sendResult(intents.recordIntent(call.getRequest())));
     rpc.registerMethod(OperatorMethods.SEAL_UNCLEANLY, uncleanRebuilder::rebuildRange);
     rpc.registerMethod(
         BrokerStatusService.SET_BROKER_STATE,

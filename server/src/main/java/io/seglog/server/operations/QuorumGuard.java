@@ -30,9 +30,18 @@ record QuorumGuard(MembershipService membership, BrokerCaller caller) {
 
   /**
    * Fails if the exclusion of {@code storage} leaves a shard without a majority or without a voter.
+   * The failure is retryable if that depends on the exclusion of {@code intendedStorages}.
    */
-  void checkExclusion(BrokerIdentity storage, Consumer<Result<Empty>> callback) {
+  void checkExclusion(
+      BrokerIdentity storage,
+      List<BrokerIdentity> intendedStorages,
+      Consumer<Result<Empty>> callback) {
     MemberId excluded = ShardPlacement.toMemberId(storage);
+    List<MemberId> concurrent =
+        intendedStorages.stream()
+            .map(ShardPlacement::toMemberId)
+            .filter(voter -> !voter.equals(excluded))
+            .toList();
     List<ShardInfo> shards =
         membership.getShardMap().listShards().stream()
             .filter(shard ->
@@ -44,9 +53,19 @@ record QuorumGuard(MembershipService membership, BrokerCaller caller) {
         votersByShard -> {
           List<Integer> shardIds =
               votersByShard.stream()
-                  .filter(voters -> voters.needsVoter(excluded))
+                  .filter(voters -> voters.needsVoter(excluded, List.of()))
                   .map(Voters::shardId)
                   .toList();
+          if (shardIds.isEmpty()
+              && votersByShard.stream()
+                  .anyMatch(voters -> voters.needsVoter(excluded, concurrent))) {
+            callback.accept(
+                Result.ofFailure(
+                    ErrorCode.REPLICA_UNAVAILABLE,
+                    "another voter of a shard of broker %d is being declared lost; repeat the request"
+                        .formatted(storage.getBrokerId())));
+            return;
+          }
           callback.accept(
               shardIds.isEmpty()
                   ? Result.DONE
@@ -67,8 +86,12 @@ record QuorumGuard(MembershipService membership, BrokerCaller caller) {
       return usable.size() > count / 2;
     }
 
-    boolean needsVoter(MemberId voter) {
-      return usable.contains(voter) && (usable.size() == count / 2 + 1 || usable.size() == 1);
+    /** Any of {@code concurrentVoters} may be excluded first. */
+    boolean needsVoter(MemberId voter, List<MemberId> concurrentVoters) {
+      long minSize = usable.stream().filter(other -> !concurrentVoters.contains(other)).count();
+      int quorumSize = count / 2 + 1;
+      return usable.contains(voter)
+          && ((minSize <= quorumSize && quorumSize <= usable.size()) || minSize == 1);
     }
   }
 
