@@ -227,15 +227,18 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   }
 
   /**
-   * EndTxn. It ends the last begun number, or without one the number that the epoch encodes.
+   * EndTxn. It ends the last begun number, or without one the number that the epoch encodes. A
+   * version 1 abort can also end a number that has not begun.
    *
    * @param acceptsNewEpoch whether the producer continues with the epoch in the response
+   * @param followsAddition whether the connection has had an addition since its last EndTxn
    */
   Transition<NumberCheck> endTransaction(
       TransactionalProducer producer,
       long connectionNumber,
       boolean commits,
-      boolean acceptsNewEpoch) {
+      boolean acceptsNewEpoch,
+      boolean followsAddition) {
     Result<Empty> ownership = checkOwner(producer);
     if (ownership.isFailure()) {
       // As on Kafka, a version 2 producer recovers from a timeout by its abort.
@@ -250,10 +253,19 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
               : Result.ofFailure(ownership.getFailure()));
     }
     long number = producer.computeNumber();
+    boolean abortsVersion1 = !commits && !acceptsNewEpoch;
     if (record.hasBegunNumber() && record.getBegunNumber() >= number) {
-      number = record.getBegunNumber();
+      // librdkafka also aborts a transaction whose only addition was refused.
+      number =
+          abortsVersion1 && followsAddition && connectionNumber == getCurrentNumber()
+              ? connectionNumber
+              : record.getBegunNumber();
       if (connectionNumber != number) {
         return keepState(Result.ofValue(new NumberCheck(false, number)));
+      }
+      if (abortsVersion1 && hasOutcome(number, /* commits= */ false)) {
+        // This may repeat such an abort, whose late copy must not find its number in use.
+        number = getCurrentNumber();
       }
     }
     Result<NumberCheck> success = Result.ofValue(new NumberCheck(true, number + 1));
@@ -275,6 +287,9 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     }
     TransactionalIdRecord.Builder next =
         AddedRanges.removeAllRanges(record.toBuilder()).clearGroupHashes();
+    if (abortsVersion1) {
+      next.setBegunNumber(number);
+    }
     if (!commits) {
       // The producer may have given up a TxnOffsetCommit, without repeating it on a new connection.
       record

@@ -160,16 +160,19 @@ public final class TransactionCoordinator {
         callback);
   }
 
-  /** {@code acceptsNewEpoch} is set for a version 2 request. */
+  /** See {@link IdState#endTransaction}. {@code acceptsNewEpoch} is set for a version 2 request. */
   public void endTransaction(
       TransactionalProducer producer,
       long connectionNumber,
       boolean commits,
       boolean acceptsNewEpoch,
+      boolean followsAddition,
       Consumer<Result<NumberCheck>> callback) {
     updateState(
         producer,
-        state -> state.endTransaction(producer, connectionNumber, commits, acceptsNewEpoch),
+        state ->
+            state.endTransaction(
+                producer, connectionNumber, commits, acceptsNewEpoch, followsAddition),
         result -> {
           if (result.isSuccess() && result.getValue().isApplied()) {
             (commits ? commitCount : abortCount).increment();

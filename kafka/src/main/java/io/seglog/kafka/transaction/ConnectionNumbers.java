@@ -44,6 +44,8 @@ public final class ConnectionNumbers {
 
   private record AdditionKey(long producerId, short epoch) implements Key {}
 
+  private record AttemptKey(long producerId, short epoch) implements Key {}
+
   private record OffsetKey(long producerId, int groupHash) implements Key {}
 
   private record Awaited(long number, long startNanos) {}
@@ -66,6 +68,19 @@ public final class ConnectionNumbers {
 
   void setAddedNumber(TransactionalProducer producer, long number) {
     setNumber(new AdditionKey(producer.producerId(), producer.epoch()), number);
+  }
+
+  /** Records that an addition has arrived, whatever its result, until {@link #removeAttempt}. */
+  void recordAttempt(TransactionalProducer producer) {
+    setNumber(new AttemptKey(producer.producerId(), producer.epoch()), 0);
+  }
+
+  boolean hasAttempt(TransactionalProducer producer) {
+    return numbersByKey.containsKey(new AttemptKey(producer.producerId(), producer.epoch()));
+  }
+
+  void removeAttempt(TransactionalProducer producer) {
+    numbersByKey.remove(new AttemptKey(producer.producerId(), producer.epoch()));
   }
 
   long getNumber(Key key) {

@@ -89,6 +89,7 @@ public final class PartitionAddition {
   }
 
   private void addPartitions() {
+    ConnectionNumbers.getNumbers(call).recordAttempt(producer);
     new NumberedRequest(
             context,
             call,

@@ -115,6 +115,7 @@ public record TransactionHandler(AdapterContext context) {
     var producer =
         new TransactionalProducer(
             request.transactionalId(), request.producerId(), request.producerEpoch());
+    ConnectionNumbers.getNumbers(call).recordAttempt(producer);
     runRequest(
         call,
         producer,
@@ -134,13 +135,16 @@ public record TransactionHandler(AdapterContext context) {
         new TransactionalProducer(
             request.transactionalId(), request.producerId(), request.producerEpoch());
     boolean acceptsNewEpoch = call.getVersion() >= FIRST_NEW_EPOCH_VERSION;
+    boolean followsAddition = ConnectionNumbers.getNumbers(call).hasAttempt(producer);
     runRequest(
         call,
         producer,
         (number, done) ->
             getCoordinator()
-                .endTransaction(producer, number, request.committed(), acceptsNewEpoch, done),
+                .endTransaction(
+                    producer, number, request.committed(), acceptsNewEpoch, followsAddition, done),
         nextNumber -> {
+          ConnectionNumbers.getNumbers(call).removeAttempt(producer);
           var next = TransactionalProducer.ofNumber(producer.transactionalId(), nextNumber);
           return new EndTxnResponseData()
               .setProducerId(next.producerId())

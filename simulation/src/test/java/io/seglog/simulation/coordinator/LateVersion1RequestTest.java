@@ -106,6 +106,37 @@ final class LateVersion1RequestTest {
   }
 
   @Test
+  void abortsTransactionWhoseOnlyAdditionWasRefused() {
+    assertThat(producer.sendValue(probe.topic, "first")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(Errors.INVALID_TXN_STATE);
+    SimulatedKafkaClient connection = connectWithRefusedAddition();
+
+    assertThat(ProducerRequests.readError(connection.callApi(producer.createEndRequest(false), 3)))
+        .isEqualTo(NONE);
+
+    assertThat(producer.endTransaction(false)).as("repetition").isEqualTo(NONE);
+    assertThat(producer.sendValue(probe.topic, "second")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    probe.verifyCommittedValues(List.of("first", "second"));
+  }
+
+  @Test
+  void lateAbortAfterRefusedAdditionLeavesNextTransactionOpen() {
+    assertThat(producer.sendValue(probe.topic, "aborted")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    SimulatedKafkaClient abandoned = connectWithRefusedAddition();
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(producer.sendValue(probe.topic, "first")).isEqualTo(NONE);
+
+    abandoned.callApi(producer.createEndRequest(false), 3);
+
+    assertThat(producer.sendValue(probe.topic, "second")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    probe.verifyCommittedValues(List.of("first", "second"));
+  }
+
+  @Test
   void lateAdditionBeginsNoTransaction() {
     producer.delaysRequest = producer.delayedRequests::isEmpty;
     assertThat(producer.sendValue(probe.topic, "committed")).isEqualTo(NONE);
@@ -270,6 +301,16 @@ final class LateVersion1RequestTest {
     cluster.shards.runSeconds(75);
 
     assertThat(producer.addPartition(probe.topic)).isEqualTo(Errors.PRODUCER_FENCED);
+  }
+
+  private SimulatedKafkaClient connectWithRefusedAddition() {
+    SimulatedKafkaClient connection =
+        cluster.connect(cluster.drawBroker(), SimulatedKafkaClient.JAVA);
+    assertThat(
+            ProducerRequests.readError(
+                connection.callApi(producer.createAddPartitionRequest(probe.topic), 3)))
+        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    return connection;
   }
 
   /** Clients still reach {@code broker}. */

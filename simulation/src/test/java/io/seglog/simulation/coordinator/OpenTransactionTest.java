@@ -20,9 +20,12 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
+import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an open transaction costs, how it is described, and what may end it. */
 final class OpenTransactionTest {
@@ -106,6 +109,27 @@ final class OpenTransactionTest {
                         .transactionStates())
                 .filter(all -> all.stream().allMatch(state -> state.errorCode() == 0)));
     assertThat(states).allMatch(state -> state.topics().find(TOPIC) != null);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a range's current leader lists its transactions",
+      withExceptions = AssertionError.class)
+  void listsOpenTransactionOrFailsRightAfterRestartOfItsLeader() {
+    var probe = new RangeProbe(cluster, TOPIC, Map.of("segment.ms", "1000"));
+    assertThat(startProducers(1).getFirst().sendValue(TOPIC, "open")).isEqualTo(NONE);
+    cluster.shards.runSeconds(10);
+    SimulatedBroker leader = probe.getLeader();
+
+    leader.getMachine().killProcess();
+    leader.startIfStopped();
+    cluster.simulator.runUntil(leader::isReady, Duration.ofMinutes(1));
+
+    assertThat(cluster.shards.cluster.getBrokers())
+        .map(broker ->
+            (ListTransactionsResponseData)
+                cluster.callOnce(broker, new ListTransactionsRequestData(), 0))
+        .anyMatch(response -> response.errorCode() != 0 || !response.transactionStates().isEmpty());
   }
 
   @Test

@@ -142,7 +142,9 @@ final class ParticipantMutationTest {
             "if (connectionNumber != number)",
             "if (false)"),
         createCoordinatorMutation(
-            VERSION_1 + "lateCommitLeavesNextTransactionOpen", ".setBegunNumber(number)", ""),
+            VERSION_1 + "lateCommitLeavesNextTransactionOpen",
+            "record.toBuilder().setBegunNumber(number)",
+            "record.toBuilder()"),
         createCoordinatorMutation(
             VERSION_1 + "lateAdditionBeginsNoTransaction", "|| connectionNumber != number", ""),
         createCoordinatorMutation(
