@@ -75,8 +75,8 @@ public interface SegmentStore {
   Health getHealth();
 
   /**
-   * Returns whether a recovery may add the tail of a segment. It may use half of the reserve,
-   * because the range can be neither read nor trimmed until the segment is sealed.
+   * Returns whether a recovery may add the tail of a segment, and a transaction its marker. They
+   * may use half of the reserve, because the range cannot be read to its end without them.
    */
   boolean acceptsRecoveredBatches();
 

@@ -112,6 +112,7 @@ final class RangeBudget {
     long growthBytes = newStateBytes - range.getProducerStateBytes();
     // Sealing without the state would store a retry twice, so the seal waits for an eviction.
     if (growthBytes > 0
+        && !finishesTransactions(request)
         && newStateBytes > (long) computeProducerShare() * PRODUCER_SIZE_BYTES
         && memory.getProducerStateBytes() - range.getProducerStateBytes() + queuedBytes
             >= budgetBytes) {
@@ -122,13 +123,24 @@ final class RangeBudget {
       return Result.ofValue(request);
     }
     if (!request.hasSeal()) {
-      return refuseCommand(budgetBytes);
+      return request.getMarkersOnly() ? Result.ofValue(request) : refuseCommand(budgetBytes);
     }
     return Result.ofValue(
         request.toBuilder()
             .setIdleLeaderId(request.getSuccessorReplicas(0).getBrokerId())
             .clearSuccessorReplicas()
             .build());
+  }
+
+  /**
+   * Returns whether a refusal of the seal would delay a marker. Nothing bounds the producer state
+   * of segments with records across all leaders, so those still wait while a voter could not hold
+   * it.
+   */
+  private boolean finishesTransactions(SealAndOpen request) {
+    return request.getMarkersOnly()
+        || (request.getSeal().getTransactions().getOpenEntriesCount() > 0
+            && !voters.isAnyAtShardStateLimit());
   }
 
   /**

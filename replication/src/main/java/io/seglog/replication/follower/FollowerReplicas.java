@@ -35,6 +35,7 @@ import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -429,7 +430,9 @@ public final class FollowerReplicas {
     if (!request.getFollower().equals(context.loop().identity())) {
       call.sendFailure(
           Failures.create(ErrorCode.REPLICA_UNAVAILABLE, "the link names another incarnation"));
-    } else if (!context.isStoreWritable()) {
+    } else if (!findStream(leader, request.getLinkId())
+        .map(LeaderStream::isStoreWritable)
+        .orElseGet(context::isStoreWritableForMarkers)) {
       call.sendFailure(
           Failures.create(
               ErrorCode.REPLICA_UNAVAILABLE,
@@ -442,13 +445,15 @@ public final class FollowerReplicas {
     }
   }
 
+  private Optional<LeaderStream> findStream(BrokerIdentity leader, long linkId) {
+    return monitorsByStream.keySet().stream()
+        .filter(known -> known.getLinkId() == linkId && known.getLeader().equals(leader))
+        .findAny();
+  }
+
   /** Returns the stream of a link, which from now on receives only from {@code channel}. */
   private LeaderStream attachStream(RpcChannel channel, BrokerIdentity leader, long linkId) {
-    LeaderStream stream =
-        monitorsByStream.keySet().stream()
-            .filter(known -> known.getLinkId() == linkId && known.getLeader().equals(leader))
-            .findAny()
-            .orElse(null);
+    LeaderStream stream = findStream(leader, linkId).orElse(null);
     if (stream == null) {
       stream = new LeaderStream(context, this, followedRanges, channel, leader, linkId);
     } else {

@@ -62,6 +62,9 @@ final class LeaderStream {
   private boolean paused;
   private boolean readersReleased;
 
+  /** Whether the link has carried a batch that is not a marker. */
+  private boolean hasRecords;
+
   LeaderStream(
       PeerContext context,
       FollowerReplicas replicas,
@@ -168,10 +171,15 @@ final class LeaderStream {
     return replicasBySlot.stream().filter(Objects::nonNull);
   }
 
+  /** A full store continues a link only while that carries nothing but markers. */
+  boolean isStoreWritable() {
+    return hasRecords ? context.isStoreWritable() : context.isStoreWritableForMarkers();
+  }
+
   void handleFrame(ByteBuf payload) {
     silentTicks = 0;
 
-    if (!context.isStoreWritable()) {
+    if (!isStoreWritable()) {
       channel.close();
       return;
     }
@@ -195,7 +203,7 @@ final class LeaderStream {
 
   /** Acknowledges what has become durable, and applies the store's backpressure. */
   void onStoreChange() {
-    if (!context.isStoreWritable()) {
+    if (!isStoreWritable()) {
       // The resume is refused too, and the leader then rolls the segments to other brokers.
       channel.close();
       return;
@@ -350,13 +358,20 @@ final class LeaderStream {
     int sizeBytes = payload.readInt();
     Frames.requireReadable(payload, sizeBytes, "missed batches");
     ByteBuf batches = payload.readSlice(sizeBytes);
-    while (batches.isReadable()) {
+    while (batches.isReadable() && channel.isOpen()) {
       storeBatch(findReplica(slot), batches);
     }
   }
 
   private void storeBatch(@Nullable FollowerReplica replica, ByteBuf payload) {
     Frames.readBatch(payload, batch);
+    if (!hasRecords && !batch.isControl()) {
+      hasRecords = true;
+      if (!isStoreWritable()) {
+        channel.close();
+        return;
+      }
+    }
     if (replica != null && replica.stored.isDeleted()) {
       replicas.fenceSegment(replica.segmentId);
     } else if (replica != null) {

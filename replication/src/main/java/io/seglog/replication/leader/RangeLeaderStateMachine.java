@@ -99,6 +99,11 @@ final class RangeLeaderStateMachine extends RangeView {
   /** A proposal to open a segment has failed, and the shard may still apply it. */
   private boolean hasUnknownProposal;
 
+  /** The next segment may be one that was proposed for markers only. */
+  private boolean hasMarkerProposal;
+
+  private int nextMarkerProposalSeconds;
+
   RangeLeaderStateMachine(LeaderContext context, RangeId rangeId) {
     super(rangeId, context.peers().ticker());
     this.context = context;
@@ -544,6 +549,7 @@ final class RangeLeaderStateMachine extends RangeView {
       rollRate.recordIdleRange();
       enterPhase(Phase.IDLE);
     }
+    hasMarkerProposal = false;
     if (newState.getSealedEndOffset() != getCommitOffset()) {
       onCommit(newState.getSealedEndOffset(), 0);
     }
@@ -554,6 +560,9 @@ final class RangeLeaderStateMachine extends RangeView {
     queue.completeLoads(Result.ofValue(this));
     if (participant != null) {
       participant.continueAll();
+    }
+    if (phase == Phase.WRITING && requireNonNull(segment).markersOnly) {
+      startRoll();
     }
     processQueue();
   }
@@ -682,7 +691,7 @@ final class RangeLeaderStateMachine extends RangeView {
         context.pipeline().connectFollowers(getRangeId(), newState.getActiveSegment());
     if (!links.isEmpty()
         && context.followers().checkOpenAllowed(new SegmentId(getRangeId(), newState.getEpoch()))) {
-      segment = new ActiveSegment(context, this, newState, producers, links);
+      segment = new ActiveSegment(context, this, newState, producers, links, hasMarkerProposal);
       segment.getProducers().attachUsage(requireNonNull(prefixUsage).getProducers());
       // The config of newState may be outdated.
       segment.applyLimits(getState());
@@ -724,7 +733,8 @@ final class RangeLeaderStateMachine extends RangeView {
                 .isInactive(segmentId, INACTIVE_SECONDS * Ticker.TICKS_PER_SECOND)
             && (activity.wasRecentlyWritten(context.getNanoTime())
                 || context.admission().isBelowMemoryThreshold(context.table().countLoadedRanges()));
-    return planNextState(sealsRecords, busy || queue.hasAppends());
+    return planNextState(sealsRecords, busy || queue.hasAppends())
+        .setMarkersOnly(segment != null && segment.markersOnly);
   }
 
   private SealAndOpen.Builder planNextState(boolean sealsRecords, boolean needsSegment) {
@@ -734,35 +744,63 @@ final class RangeLeaderStateMachine extends RangeView {
         rollRate.hasBacklog(getState().getConfig().getSegmentBytes())
             ? 0
             : activity.getCommittedBytes();
-    return context
-        .planner()
-        .planSuccessor(needsSegment, sealsEmptySegment, ledBytes, rollTarget)
-        .setRange(getRangeId().toKey())
-        .setExpectedEpoch(getState().getEpoch());
+    return addRangeAndEpoch(
+        context.planner().planSuccessor(needsSegment, sealsEmptySegment, ledBytes, rollTarget));
+  }
+
+  private SealAndOpen.Builder addRangeAndEpoch(SealAndOpen.Builder command) {
+    return command.setRange(getRangeId().toKey()).setExpectedEpoch(getState().getEpoch());
   }
 
   /** Opens a segment for an idle range, or hands the range over. */
   private void proposeWithoutSeal(boolean needsSegment) {
     SealAndOpen command = planNextState(/* sealsRecords= */ false, needsSegment).build();
-    if (command.getSuccessorReplicasCount() == 0
-        && context.peers().isLocalBroker(command.getIdleLeaderId())) {
+    if (keepsRangeIdle(command)) {
+      proposeMarkerSegment();
       queue.failAll(context.planner().describeMissingReplicas());
       return;
     }
     proposeIdleTransition(command, /* unloadsOnFailure= */ false);
   }
 
+  private boolean keepsRangeIdle(SealAndOpen command) {
+    return command.getSuccessorReplicasCount() == 0
+        && context.peers().isLocalBroker(command.getIdleLeaderId());
+  }
+
+  /**
+   * Ends the decided transactions of an idle range that gets no segment for records. It proposes at
+   * most once per second, because a segment whose replicas refuse it would otherwise repeat at
+   * once.
+   */
+  private void proposeMarkerSegment() {
+    if (participant == null || context.getSeconds() < nextMarkerProposalSeconds) {
+      return;
+    }
+    nextMarkerProposalSeconds = context.getSeconds() + 1;
+    if (participant.getOpenTransactions().stream().noneMatch(OpenTransaction::isDecided)) {
+      return;
+    }
+    SealAndOpen command = addRangeAndEpoch(context.planner().planMarkerSegment()).build();
+    if (!keepsRangeIdle(command)) {
+      hasMarkerProposal |= command.getMarkersOnly();
+      proposeIdleTransition(command, /* unloadsOnFailure= */ false);
+    }
+  }
+
   /**
    * Redirects the waiting requests to a broker with memory for this idle range. Without one,
-   * returns true if the range may use the reserve, and otherwise refuses them.
+   * returns true if the range has a transaction to end or may use the reserve, and otherwise
+   * refuses them.
    */
   private boolean placeExcessRange() {
     Member nextLeader = context.planner().selectLeaderWithCapacity();
     if (nextLeader == null
-        && context
-            .admission()
-            .admitsReservedRange(
-                requireNonNull(prefixUsage), context.table().countAdmittedRanges())) {
+        && (getState().getTransactions().getOpenEntriesCount() > 0
+            || context
+                .admission()
+                .admitsReservedRange(
+                    requireNonNull(prefixUsage), context.table().countAdmittedRanges()))) {
       return true;
     }
     if (nextLeader == null) {
@@ -771,12 +809,7 @@ final class RangeLeaderStateMachine extends RangeView {
       return false;
     }
     proposeIdleTransition(
-        context
-            .planner()
-            .planHandover(nextLeader)
-            .setRange(getRangeId().toKey())
-            .setExpectedEpoch(getState().getEpoch())
-            .build(),
+        addRangeAndEpoch(context.planner().planHandover(nextLeader)).build(),
         /* unloadsOnFailure= */ true);
     return false;
   }
@@ -796,6 +829,9 @@ final class RangeLeaderStateMachine extends RangeView {
                 hasUnknownProposal |= !result.hasErrorCode(ErrorCode.OVERLOADED);
                 shardReads.invalidateState();
                 enterPhase(Phase.IDLE);
+                if (result.hasErrorCode(ErrorCode.RANGE_UNAVAILABLE) && !command.getMarkersOnly()) {
+                  proposeMarkerSegment();
+                }
                 queue.failAll(result.getFailure());
               } else {
                 endLeadership(result.getFailure());

@@ -30,6 +30,10 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
   final WritePipeline pipeline;
   final RangeLeaderStateMachine range;
   final StoredSegment stored;
+
+  /** The segment was admitted beyond a limit, to end transactions. It takes no records. */
+  final boolean markersOnly;
+
   long endOffset;
   long commitOffset;
   boolean frozen;
@@ -64,7 +68,9 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
       WritePipeline pipeline,
       RangeLeaderStateMachine range,
       StoredSegment stored,
-      List<FollowerLink> links) {
+      List<FollowerLink> links,
+      boolean markersOnly) {
+    this.markersOnly = markersOnly;
     this.pipeline = pipeline;
     this.range = range;
     this.stored = stored;
@@ -162,7 +168,8 @@ abstract sealed class ReplicatedSegment permits ActiveSegment {
 
   /** Returns whether enough replicas remain to commit another batch. */
   boolean canCommit() {
-    return Integer.bitCount(getCountedMask()) + (pipeline.isStoreWritable() ? 1 : 0) >= QUORUM_SIZE;
+    return Integer.bitCount(getCountedMask()) + (pipeline.isStoreWritable(markersOnly) ? 1 : 0)
+        >= QUORUM_SIZE;
   }
 
   /** Writes the next batch to the local store and to the followers. */

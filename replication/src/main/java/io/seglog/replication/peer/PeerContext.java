@@ -77,6 +77,11 @@ public record PeerContext(
     return loop.store().getHealth().acceptsBatches();
   }
 
+  /** As {@link #isStoreWritable}, for markers, which may use the store's reserve. */
+  public boolean isStoreWritableForMarkers() {
+    return loop.store().acceptsRecoveredBatches();
+  }
+
   public LongAdder registerCounter(String name, String help) {
     return loop.environment().metrics().registerCounter(name, help);
   }

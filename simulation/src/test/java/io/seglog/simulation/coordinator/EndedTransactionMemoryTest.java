@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.state.Range;
 import io.seglog.protocol.BatchView;
+import io.seglog.protocol.Isolation;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TransactionNumbers;
@@ -96,6 +97,33 @@ final class EndedTransactionMemoryTest {
   @Test
   void refusedSealDropsClosedTransactionsAfterMinimumRetention() {
     startCluster(Settings.DEFAULTS.withValue(MetadataSettings.STATE_BYTES, "64KiB"));
+    rollSegmentInFullShard();
+    cluster.shards.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS - 30);
+
+    assertThat(appendPlainValue(probe))
+        .matches(result -> result.hasErrorCode(ErrorCode.RANGE_UNAVAILABLE));
+
+    cluster.shards.runSeconds(45);
+
+    assertThat(appendPlainValue(probe)).matches(Result::isSuccess);
+  }
+
+  @Test
+  void fullShardAdmitsSealThatPrecedesMarker() {
+    startCluster(Settings.DEFAULTS.withValue(MetadataSettings.STATE_BYTES, "64KiB"));
+    WireProducer producer = WireProducer.startProducer(cluster, "open", Protocol.VERSION_2);
+    assertThat(producer.sendValue(TOPIC, "committed")).isEqualTo(Errors.NONE);
+    rollSegmentInFullShard();
+    cluster.shards.runSeconds(2);
+
+    assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
+    cluster.shards.runSeconds(10);
+
+    assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(4002);
+  }
+
+  /** Starts a roll whose seal has more producer state than the shard has memory for. */
+  private void rollSegmentInFullShard() {
     RangeProbe filler =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> new RangeProbe(cluster, "filler-" + index, Map.of()))
@@ -111,14 +139,6 @@ final class EndedTransactionMemoryTest {
     loop.getEventLoop()
         .execute(() ->
             loop.replication().rollRange(probe.rangeId, new RollTarget(leader.getId(), List.of())));
-    cluster.shards.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS - 30);
-
-    assertThat(appendPlainValue(probe))
-        .matches(result -> result.hasErrorCode(ErrorCode.RANGE_UNAVAILABLE));
-
-    cluster.shards.runSeconds(45);
-
-    assertThat(appendPlainValue(probe)).matches(Result::isSuccess);
   }
 
   private void startCluster(Settings settings) {
