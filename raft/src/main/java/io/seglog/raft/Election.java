@@ -1,6 +1,5 @@
 package io.seglog.raft;
 
-import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.MemberId;
@@ -9,12 +8,10 @@ import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.Vote;
 import io.seglog.protocol.message.raft.VoteRequest;
 import io.seglog.protocol.message.raft.VoteResponse;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +31,7 @@ final class Election {
   private final LocalMember local;
   private final RandomGenerator random;
   private final Map<MemberId, RecoveryState> grantsByVoter = new LinkedHashMap<>();
-  private final Set<MemberId> copiedVoters = new HashSet<>();
+  private final CopyAssessor copyAssessor;
   private Phase phase = Phase.IDLE;
   private @Nullable MemberId lastLeader;
   private int elapsedTicks;
@@ -48,6 +45,7 @@ final class Election {
   Election(LocalMember local, RandomGenerator random) {
     this.local = local;
     this.random = random;
+    copyAssessor = new CopyAssessor(local);
     restartTimer(RaftTimeouts.ELECTION_TICKS + getRank());
   }
 
@@ -124,7 +122,8 @@ final class Election {
 
   /** Handles a pre-vote request of any term. A refusal may start a campaign. */
   void handlePreVoteRequest(MemberId candidate, RaftMessage request, boolean hasLiveLeader) {
-    recordCopy(candidate, request.getVoteRequest().getCopied());
+    copyAssessor.recordWitness(
+        candidate, request.getRecoveryState(), request.getVoteRequest().getWitness());
     LogPosition position = request.getVoteRequest().getLastPosition();
     boolean granted =
         !hasLiveLeader
@@ -153,7 +152,7 @@ final class Election {
   /** Handles a response whose term is at most the local term. */
   void handleVoteResponse(MemberId voter, RaftMessage message) {
     VoteResponse response = message.getVoteResponse();
-    recordCopy(voter, response.getCopied());
+    copyAssessor.recordWitness(voter, message.getRecoveryState(), response.getWitness());
     boolean isCurrent =
         response.getPreVote()
             ? phase == Phase.PRE_VOTE
@@ -181,21 +180,6 @@ final class Election {
     }
     onLeaderContact(local.id);
     return true;
-  }
-
-  /** A member on copied files counts as restarted once it has seen that every voter is on some. */
-  private void recordCopy(MemberId sender, boolean isCopied) {
-    if (isCopied && local.storage.getHardState().getCopyState() == CopyState.COPIED) {
-      copiedVoters.addAll(List.of(local.id, sender));
-      if (copiedVoters.containsAll(local.log.getConfiguration().getVotersList())) {
-        local.storage.markGroupCopied();
-      }
-    }
-  }
-
-  private boolean isCopied() {
-    CopyState state = local.storage.getHardState().getCopyState();
-    return state == CopyState.COPIED || state == CopyState.GROUP_COPIED;
   }
 
   private @Nullable RecoveryState findGrant(MemberId voter) {
@@ -285,7 +269,7 @@ final class Election {
                 VoteRequest.newBuilder()
                     .setPreVote(phase == Phase.PRE_VOTE)
                     .setLastPosition(local.log.getLastPosition())
-                    .setCopied(isCopied())));
+                    .setWitness(copyAssessor.describeLog())));
   }
 
   private void sendVoteResponse(
@@ -298,7 +282,7 @@ final class Election {
                 VoteResponse.newBuilder()
                     .setPreVote(preVote)
                     .setGranted(granted)
-                    .setCopied(isCopied())),
+                    .setWitness(copyAssessor.describeLog())),
         local.getVoteState(candidatePosition));
   }
 

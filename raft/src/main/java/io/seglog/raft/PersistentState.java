@@ -104,8 +104,8 @@ final class PersistentState {
         hardState.toBuilder().setComplete(true).clearDamagedLogEnd().clearCopyState().build());
   }
 
-  void markGroupCopied() {
-    setHardState(hardState.toBuilder().setCopyState(CopyState.GROUP_COPIED).build());
+  void acceptCopy() {
+    setHardState(hardState.toBuilder().setCopyState(CopyState.COPY_ACCEPTED).build());
   }
 
   /**

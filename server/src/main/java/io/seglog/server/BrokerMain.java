@@ -112,6 +112,8 @@ public final class BrokerMain {
           "--restored needs a restored data directory, but %s has no identity file. Correct data.dir."
               .formatted(disk));
     }
+    // A marker would make an empty mount point look used.
+    VolumeGuard.checkVolumes(disk, identity);
     CopyMarker.writeState(disk, CopyState.RESTORED);
     for (int loopIndex = 0; loopIndex < identity.getDataLoopCount(); loopIndex++) {
       SegmentStores.markAsRestored(disk, loopIndex);

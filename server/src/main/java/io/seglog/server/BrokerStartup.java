@@ -222,6 +222,7 @@ final class BrokerStartup {
     nodesByService.forEach(node -> node.setReverseConnector(reverseConnector));
     Address address = BrokerConfig.getListenAddress(settings, BrokerSettings.PORT);
     try {
+      VolumeGuard.markVolumes(disk, context.identity().getStorageId(), dataLoops.size());
       CopyMarker.clearState(disk);
       // Unlike controlEnvironment, the loop's own environment has TLS if security is on.
       Network network = broker.controlLoop().environment().network();

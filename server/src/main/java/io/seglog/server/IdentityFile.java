@@ -1,12 +1,10 @@
 package io.seglog.server;
 
-import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.MirroredFile;
-import io.seglog.runtime.rpc.Initialization;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -21,14 +19,10 @@ final class IdentityFile {
   private static final int VERSION = 3;
 
   private static final int OLDEST_VERSION = 1;
-  private static final String NEW_DISK_INSTRUCTION =
+  static final String NEW_DISK_INSTRUCTION =
       "start with another, empty directory to join as a new disk. Keep the old files until seglog"
           + " cluster status is healthy, because they may be the last copy of records.";
   private static final String RESET_INSTRUCTION = "Correct data.dir, or " + NEW_DISK_INSTRUCTION;
-  private static final String LOST_RAFT_INSTRUCTION =
-      "remove only that empty directory. The broker then keeps its records, and copies its shards"
-          + " from their other voters. For a shard that stays unavailable, run seglog shard"
-          + " recover.";
 
   private IdentityFile() {}
 
@@ -44,12 +38,10 @@ final class IdentityFile {
     if (!identity.getClusterId().equals(newIdentity.getClusterId())
         || identity.getBrokerId() != newIdentity.getBrokerId()) {
       throw new IOException(
-          "data directory %s belongs to %s, but the configuration has %s. %s"
-              .formatted(disk, formatOwner(identity), formatOwner(newIdentity), RESET_INSTRUCTION));
+          "data directory %s belongs to %s, but the configuration has %s. Correct cluster.id, broker.id or data.dir in the config file, the SEGLOG_ variables or the command line. The directory's files may be the last copy of records."
+              .formatted(disk, formatOwner(identity), formatOwner(newIdentity)));
     }
-    if (identity.getInitializationId() != Initialization.NONE) {
-      requireMountedSubdirectories(disk, identity);
-    }
+    VolumeGuard.checkVolumes(disk, identity);
     // The process that wrote the file may have been killed before it synced the directory.
     disk.syncDirectory("");
     return identity;
@@ -117,26 +109,6 @@ final class IdentityFile {
         throw new IOException(
             "data directory %s has no %s file and is not empty (it contains %s). %s"
                 .formatted(disk, FILE_NAME, name, RESET_INSTRUCTION));
-      }
-    }
-  }
-
-  /**
-   * A broker writes a file in each subdirectory before it meets a cluster. On an empty mount point,
-   * it would deny its replicas under the storage id that acknowledged them.
-   */
-  private static void requireMountedSubdirectories(Disk disk, StorageIdentity identity)
-      throws IOException {
-    for (String name : BrokerContext.listSubdirectories(identity.getDataLoopCount())) {
-      if (Quarantine.isEmptyBrokerDirectory(disk, name)) {
-        throw new IOException(
-            "%s/%s is empty, although the broker has used it. Mount its volume. If that is lost, %s"
-                .formatted(
-                    disk,
-                    name,
-                    name.equals(RaftStore.DIRECTORY)
-                        ? LOST_RAFT_INSTRUCTION
-                        : NEW_DISK_INSTRUCTION));
       }
     }
   }

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.seglog.protocol.message.StorageIdentity;
+import io.seglog.runtime.disk.AtomicFile;
+import io.seglog.runtime.disk.MarkerFiles;
 import io.seglog.runtime.rpc.Initialization;
 import io.seglog.runtime.system.FileSystemDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,9 +57,45 @@ class UnmountedSubdirectoryTest {
   }
 
   @Test
+  void advisesCorrectionOfWrongClusterId() throws IOException {
+    try (var disk = new FileSystemDisk(root)) {
+      IdentityFile.writeIdentity(disk, NEW_IDENTITY);
+
+      assertThatIOException()
+          .isThrownBy(() ->
+              IdentityFile.loadIdentity(
+                  disk, NEW_IDENTITY.toBuilder().setClusterId("other").build()))
+          .withMessageContaining("Correct cluster.id")
+          .withMessageNotContaining("empty");
+    }
+  }
+
+  @Test
+  void refusesBackupOfEarlierReleaseOverUsedDirectory() throws IOException {
+    try (var disk = new FileSystemDisk(root)) {
+      IdentityFile.writeIdentity(disk, NEW_IDENTITY);
+      for (String name : BrokerContext.listSubdirectories(2)) {
+        disk.createDirectory(name);
+      }
+      VolumeGuard.markVolumes(disk, NEW_IDENTITY.getStorageId(), 2);
+      assertThat(IdentityFile.loadIdentity(disk, NEW_IDENTITY)).isEqualTo(NEW_IDENTITY);
+
+      new AtomicFile(disk, "identity", 1).writePayload(NEW_IDENTITY.toByteArray());
+
+      assertThatIOException()
+          .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
+          .withMessageContaining("restore the backup into an empty directory");
+    }
+  }
+
+  @Test
   void advisesStepsThatKeepRecordsIfVolumeIsLost() throws IOException {
     try (var disk = new FileSystemDisk(root)) {
       IdentityFile.writeIdentity(disk, NEW_IDENTITY.toBuilder().setInitializationId(99).build());
+      for (String store : List.of("segments-0", "segments-1")) {
+        disk.createDirectory(store);
+        MarkerFiles.createFile(disk, store + "/catalog");
+      }
       disk.createDirectory("raft");
       assertThatIOException()
           .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
@@ -65,7 +104,7 @@ class UnmountedSubdirectoryTest {
       disk.deleteFile("raft");
       assertThat(IdentityFile.loadIdentity(disk, NEW_IDENTITY).getInitializationId()).isEqualTo(99);
 
-      disk.createDirectory("segments-0");
+      disk.deleteFile("segments-0/catalog");
       assertThatIOException()
           .isThrownBy(() -> IdentityFile.loadIdentity(disk, NEW_IDENTITY))
           .withMessageContaining("Keep the old files");

@@ -50,12 +50,22 @@ public final class SegmentStores {
         () -> recoverState(context, newSalt),
         result ->
             callback.accept(
-                result.map(state -> new LogStore(context, state.store, worker, state.reading))),
+                result.flatMap(state ->
+                    checkOwner(
+                        new LogStore(context, state.store, worker, state.reading),
+                        directory,
+                        loopIndex,
+                        loopCount))),
         error ->
             callback.accept(
                 Result.ofFailure(
                     ErrorCode.STORAGE_FAILED,
                     "cannot open store %s: %s".formatted(directory.path(), error))));
+  }
+
+  /** Returns whether the directory of a data loop has a store, however damaged. Blocks. */
+  public static boolean hasStore(Disk disk, int loopIndex) throws IOException {
+    return StoreRecovery.hasStore(new StoreDirectory(disk, getDirectoryName(loopIndex)));
   }
 
   /** Makes a closed store verify all its records when it opens, as after a restore. Blocks. */
@@ -70,6 +80,21 @@ public final class SegmentStores {
 
   public static String getDirectoryName(int loopIndex) {
     return "segments-" + loopIndex;
+  }
+
+  /** A store that release 0.4 has written shows its data loop only by its ranges. */
+  private static Result<SegmentStore> checkOwner(
+      SegmentStore store, StoreDirectory directory, int loopIndex, int loopCount) {
+    return store.listSegments().stream()
+        .map(replica -> replica.getSegmentId().rangeId().getLoopIndex(loopCount))
+        .filter(ownerIndex -> ownerIndex != loopIndex)
+        .findFirst()
+        .map(ownerIndex ->
+            Result.<SegmentStore>ofFailure(
+                ErrorCode.STORAGE_FAILED,
+                "store %s has the replicas of %s. Mount each volume at its own path."
+                    .formatted(directory.path(), getDirectoryName(ownerIndex))))
+        .orElse(Result.ofValue(store));
   }
 
   private static Result<RecoveredState> recoverState(StoreContext context, long newSalt)

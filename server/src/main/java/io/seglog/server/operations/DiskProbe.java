@@ -29,8 +29,8 @@ final class DiskProbe {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final int MAX_PROBED_FILE_COUNT = 16;
 
-  /** The catalogs and origin marker of an empty store can be on bad sectors of a working volume. */
-  private static final int MIN_CONCLUSIVE_FILE_COUNT = 4;
+  /** The catalogs and markers of an empty store can be on bad sectors of a working volume. */
+  private static final int MIN_CONCLUSIVE_FILE_COUNT = 5;
 
   /** On a fuller disk, the creation of a file could wait for space. */
   private static final long MIN_FREE_BYTES = 1 << 20;

@@ -9,6 +9,7 @@ import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.recovery.RecoveryFixture.Position;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored directory counts toward no quorum of voters or of a segment's replicas. */
 class RestoredVoterTest {
@@ -32,6 +34,11 @@ class RestoredVoterTest {
     List<SimulatedBroker> voters = fixture.listVoters();
     assertThat(voters).hasSize(3);
     List<SimulatedDisk.Snapshot> backups = createBackups(voters);
+    if (restoredCount == 2 && !isDeclared) {
+      // Without a later entry on the survivor, these disks equal those after a move.
+      voters.get(1).restartProcess();
+      fixture.awaitHealth();
+    }
     voters.getLast().getMachine().killProcess();
     fixture.appendRecords(TOPIC, RANGE_COUNT, 5);
     fixture.runSeconds(5);
@@ -131,6 +138,55 @@ class RestoredVoterTest {
     fixture.awaitHealth();
     fixture.appendRecords(TOPIC, RANGE_COUNT, 1);
     fixture.verifyAllRecords();
+  }
+
+  /** The voter that is not moved stops last, so it can have entries that never committed. */
+  @ParameterizedTest(name = "originalIndex={0}, isGraceful={1}")
+  @CsvSource({"0, true", "1, true", "2, true", "0, false", "1, false"})
+  void resumesAfterMajorityOfDirectoriesHasMoved(int originalIndex, boolean isGraceful)
+      throws IOException {
+    RecoveryFixture fixture = createFixture(3, Map.of());
+    SimulatedBroker original = fixture.listVoters().get(originalIndex);
+    List<SimulatedBroker> moved = fixture.listOtherBrokers(List.of(original));
+    for (SimulatedBroker broker : moved) {
+      if (isGraceful) {
+        broker.stopGracefully();
+      } else {
+        broker.getMachine().killProcess();
+      }
+    }
+    fixture.simulator.runUntil(
+        () -> moved.stream().noneMatch(broker -> broker.getMachine().isProcessRunning()),
+        Duration.ofMinutes(2));
+    fixture.runSeconds(3);
+    original.restartProcess();
+    List<SimulatedDisk.Snapshot> copies = createBackups(moved);
+    for (int index = 0; index < moved.size(); index++) {
+      restoreBackup(moved.get(index), copies.get(index), /* isDeclared= */ false);
+    }
+
+    moved.forEach(SimulatedBroker::startIfStopped);
+
+    fixture.awaitHealth();
+    fixture.verifyAllRecords();
+  }
+
+  @Test
+  @ExpectedToFail("the voters' disks equal those after a move")
+  void detectsUndeclaredRestoreOfBackupsFromAfterSurvivorStopped() throws IOException {
+    RecoveryFixture fixture = createFixture(3, Map.of());
+    List<SimulatedBroker> voters = fixture.listVoters();
+    voters.getLast().getMachine().killProcess();
+    List<SimulatedDisk.Snapshot> backups = createBackups(voters);
+    fixture.appendRecords(TOPIC, RANGE_COUNT, 5);
+    for (int index = 0; index < 2; index++) {
+      restoreBackup(voters.get(index), backups.get(index), /* isDeclared= */ false);
+    }
+
+    voters.forEach(SimulatedBroker::startIfStopped);
+
+    fixture.runSeconds(30);
+    assertThat(fixture.getHealth().getUnavailableShardIdsList()).containsExactly(0);
   }
 
   @Test

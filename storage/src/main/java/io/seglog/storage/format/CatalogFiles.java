@@ -92,7 +92,7 @@ public final class CatalogFiles {
     return root.isEmpty() ? Optional.empty() : Optional.of(parseRoot(root.get()));
   }
 
-  public List<String> listRootPaths() {
+  public static List<String> listRootPaths(StoreDirectory directory) {
     return getRootFile(directory).listPaths();
   }
 

@@ -1,13 +1,11 @@
 package io.seglog.storage.recovery;
 
 import io.seglog.runtime.disk.Disk;
-import io.seglog.runtime.disk.DiskFile;
+import io.seglog.runtime.disk.MarkerFiles;
 import io.seglog.storage.format.StoreDirectory;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -121,15 +119,8 @@ final class CopyDetector {
     return MARKER_PREFIX + fileNumber + "-" + Long.toHexString(fingerprint);
   }
 
-  /** Only the name has a meaning, but a probe of the device expects data in each file. */
   private void createFile(String name) throws IOException {
-    var block = new byte[Disk.BLOCK_SIZE_BYTES];
-    // Incompressible, so that no file system stores it with the cached metadata.
-    new SplittableRandom(0).nextBytes(block);
-    try (DiskFile file = directory.disk().openFile(getPath(name), Disk.OpenOption.CREATE)) {
-      file.write(ByteBuffer.wrap(block), 0);
-      file.sync();
-    }
+    MarkerFiles.createFile(directory.disk(), getPath(name));
   }
 
   private String getPath(String name) {

@@ -69,7 +69,7 @@ public final class StoreRecovery {
     var catalogFiles =
         new CatalogFiles(directory, listing, context.limits().getMaxIdleCatalogBytes());
     var copyDetector = new CopyDetector(directory);
-    copyDetector.checkFiles(catalogFiles.listRootPaths());
+    copyDetector.checkFiles(CatalogFiles.listRootPaths(directory));
     if (copyDetector.isCopy()) {
       catalogFiles.allowAbsentPages();
     }
@@ -99,6 +99,19 @@ public final class StoreRecovery {
   /** Makes recoveries treat the store as a copy, until one has verified it. */
   public static void markAsCopy(StoreDirectory directory) throws IOException {
     new CopyDetector(directory).markAsCopy();
+  }
+
+  /** Returns whether a recovery would find a store, and not create one. */
+  public static boolean hasStore(StoreDirectory directory) throws IOException {
+    if (!directory.disk().isDirectory(directory.path())) {
+      return false;
+    }
+    for (String path : CatalogFiles.listRootPaths(directory)) {
+      if (directory.disk().exists(path)) {
+        return true;
+      }
+    }
+    return !directory.listFiles().dataFiles().isEmpty();
   }
 
   public static boolean isCopy(StoreDirectory directory) throws IOException {

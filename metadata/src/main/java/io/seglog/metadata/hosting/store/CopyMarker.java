@@ -2,13 +2,14 @@ package io.seglog.metadata.hosting.store;
 
 import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.runtime.disk.Disk;
+import io.seglog.runtime.disk.MarkerFiles;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 
 /**
- * An empty file that records that the data directory is restored or copied, until a start has
- * completed. Calls block.
+ * A file that records that the data directory is restored or copied, until a start has completed.
+ * Calls block.
  */
 public final class CopyMarker {
   /** In the order of precedence. */
@@ -19,7 +20,7 @@ public final class CopyMarker {
 
   public static void writeState(Disk disk, CopyState state) throws IOException {
     disk.createDirectory(RaftStore.DIRECTORY);
-    disk.openFile(getPath(state), Disk.OpenOption.CREATE).close();
+    MarkerFiles.createFile(disk, getPath(state));
     disk.syncDirectory("");
     disk.syncDirectory(RaftStore.DIRECTORY);
   }
