@@ -172,9 +172,14 @@ public final class ClientProfile {
    * transaction. Java 2.0 to 2.3 has the same versions, but starts every connection with
    * ApiVersions.
    */
-  public boolean failsOnRetriableTransactionError(short requestVersion) {
-    return requestVersion == ClientLibrary.KAFKAJS_TRANSACTION_VERSION
+  public boolean failsOnRetriableTransactionError(ApiKeys api, short requestVersion) {
+    // kafka-python 2.3 repeats the others, but survives no error of TxnOffsetCommit.
+    return (api == ApiKeys.TXN_OFFSET_COMMIT || isKafkaJsTransactionVersion(requestVersion))
         && (equals(DEFAULT) || library == KAFKAJS_BOOTSTRAP || library == KAFKAJS_MEMBER);
+  }
+
+  public static boolean isKafkaJsTransactionVersion(short requestVersion) {
+    return requestVersion == ClientLibrary.KAFKAJS_TRANSACTION_VERSION;
   }
 
   /**

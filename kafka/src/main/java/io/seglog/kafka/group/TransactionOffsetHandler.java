@@ -73,12 +73,21 @@ final class TransactionOffsetHandler {
             callback,
             answer -> {
               transaction = answer.transaction();
-              // KafkaJS keeps its connection after a timeout, so an open one proves nothing.
-              if (transaction.getTransaction().getNumber() != addedNumber) {
+              if (mayBeLate()) {
                 admission.disableRepetition();
               }
               callback.accept(Result.ofValue(answer.toNumberCheck()));
             }));
+  }
+
+  /**
+   * KafkaJS keeps its connection after a timeout, so only an addition on it shows the request's
+   * transaction. kafka-python closes it, and may have another for its additions.
+   */
+  private boolean mayBeLate() {
+    return addedNumber == NumberCheck.NO_NUMBER
+        ? ClientProfile.isKafkaJsTransactionVersion(call.getVersion())
+        : addedNumber != transaction.getTransaction().getNumber();
   }
 
   /** A retry keeps the transaction that has admitted the request. */
@@ -88,7 +97,8 @@ final class TransactionOffsetHandler {
     GroupCommitRequest commit = createCommit(request, transaction);
     context.<Result<GroupOffsetsResponse>>callControlLoop(
         respond -> {
-          if (profile.failsOnRetriableTransactionError(call.getVersion())) {
+          if (profile.failsOnRetriableTransactionError(
+              call.getHeader().apiKey(), call.getVersion())) {
             new CoordinatorRetries<GroupOffsetsResponse>(
                     groups,
                     done -> groups.commitOffsets(commit, done),

@@ -52,7 +52,9 @@ public final class NumberedRequest {
     this.callback = callback;
     startNanos = context.getNanoTime();
     isRetriedByBroker =
-        call.getConnection().getProfile().failsOnRetriableTransactionError(call.getVersion());
+        call.getConnection()
+            .getProfile()
+            .failsOnRetriableTransactionError(call.getHeader().apiKey(), call.getVersion());
     number = ConnectionNumbers.getNumbers(call).getNumber(key);
   }
 

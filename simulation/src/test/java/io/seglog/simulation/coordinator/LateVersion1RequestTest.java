@@ -19,6 +19,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A version 1 request names no transaction, but must affect only its own. */
@@ -262,6 +263,40 @@ final class LateVersion1RequestTest {
     former.callApi(kafkaJs.createOffsetRequest(probe.topic, 9), 1);
 
     assertThat(kafkaJs.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @ParameterizedTest(name = "sharesConnection={0}")
+  @ValueSource(booleans = {false, true})
+  void asksKafkaPythonForNoRepetitionOfOffsets(boolean sharesConnection) {
+    assertThat(producer.sendOffset(probe.topic, 1)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(false)).isEqualTo(NONE);
+    assertThat(producer.addGroup()).isEqualTo(NONE);
+    SimulatedKafkaClient connection = cluster.connect(cluster.drawBroker(), "kafkajs");
+    for (int count = 0; sharesConnection && count < 2; count++) {
+      connection.callApi(producer.createAddGroupRequest(), 2);
+    }
+
+    assertThat(
+            ProducerRequests.readError(
+                connection.callApi(producer.createOffsetRequest(probe.topic, 2), 2)))
+        .isEqualTo(NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "kafka-python needs the broker's repetition, and may send its additions elsewhere",
+      withExceptions = AssertionError.class)
+  void lateOffsetsWithoutHandshakeOrAdditionDoNotJoinNextTransaction() {
+    assertThat(producer.sendOffset(probe.topic, 1)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(producer.sendOffset(probe.topic, 2)).isEqualTo(NONE);
+
+    cluster
+        .connect(cluster.drawBroker(), "kafkajs")
+        .callApi(producer.createOffsetRequest(probe.topic, 1), 2);
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
     assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
   }
 
