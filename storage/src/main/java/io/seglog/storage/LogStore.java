@@ -13,12 +13,14 @@ import io.seglog.storage.context.StoreContext;
 import io.seglog.storage.context.StoreLimits;
 import io.seglog.storage.format.Frame;
 import io.seglog.storage.format.SegmentEvent;
+import io.seglog.storage.index.IndexBuilder;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
 import io.seglog.storage.log.BatchRun;
 import io.seglog.storage.log.DiskPacer;
 import io.seglog.storage.log.LogIndexer;
+import io.seglog.storage.log.MaintenanceBacklog;
 import io.seglog.storage.log.PageAllocator;
 import io.seglog.storage.log.SharedLog;
 import io.seglog.storage.log.TailCache;
@@ -55,6 +57,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   private final ReadBufferPool readBuffers;
   private final Inventory inventory;
   private final DiskWorker maintenanceWorker;
+  private final MaintenanceBacklog maintenanceBacklog;
   private final LogIndexer indexer;
   private final BulkFiles bulkFiles;
   private final Checkpointer checkpointer;
@@ -81,7 +84,8 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
     readBuffers = new ReadBufferPool(context.environment().allocator(), context.limits());
     cache =
         new TailCache(new PageAllocator(context, maintenanceWorker), readBuffers, context.limits());
-    log = new SharedLog(context, inventory, cache, maintenanceWorker, this);
+    maintenanceBacklog = new MaintenanceBacklog(context.limits().getMaxMaintenanceBytes());
+    log = new SharedLog(context, inventory, cache, maintenanceWorker, maintenanceBacklog, this);
     reads =
         new ReadScheduler(
             context,
@@ -124,6 +128,10 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
         "storage_lent_cache_bytes",
         "Pages of the tail caches that unsent responses refer to.",
         cache::getLentBytes);
+    metrics.registerGauge(
+        "storage_retained_cache_bytes",
+        "Pages of the tail caches that sorting still reads, also after their eviction.",
+        cache::getRetainedBytes);
     metrics.registerGauge(
         "storage_read_buffer_bytes",
         "Pooled memory for the results of large reads.",
@@ -253,9 +261,12 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   @Override
   public Runnable prepareFileCompletion(DataFile file, int sizeBytes) {
     space.recordCompletedUnit();
+    long changedBytes = inventory.estimateCheckpointBytes();
     Runnable checkpoint = checkpointer.prepareFileCompletion(file, sizeBytes);
+    long checkpointBytes = changedBytes - inventory.estimateCheckpointBytes();
     return () -> {
-      indexer.addFile(file);
+      long memoryBytes = IndexBuilder.computeMemoryBytes(file.chunkCount) + checkpointBytes;
+      indexer.addFile(file, maintenanceBacklog.addFile(memoryBytes));
       bulkFiles.examineFile(file, getLargeChunkBytes());
       checkpoint.run();
     };

@@ -104,9 +104,14 @@ public final class SimulatedProcess implements Host {
     threads.forEach(SimulatedThread::requestWakeup);
   }
 
-  /** Stops for good the threads whose names start with {@code namePrefix}, like a deadlock. */
+  /** Stops the threads whose names start with {@code namePrefix}, like a deadlock. */
   public void pauseThreads(String namePrefix) {
     threads.forEach(thread -> thread.pauseIfNamed(namePrefix));
+  }
+
+  /** Undoes {@link #pauseThreads}. */
+  public void resumeThreads() {
+    threads.forEach(SimulatedThread::resumeThread);
   }
 
   boolean isRunnable() {

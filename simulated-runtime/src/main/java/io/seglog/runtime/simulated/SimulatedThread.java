@@ -46,6 +46,11 @@ abstract class SimulatedThread implements Executor {
     paused |= name.startsWith(namePrefix);
   }
 
+  final void resumeThread() {
+    paused = false;
+    requestWakeup();
+  }
+
   final long getCpuNanos() {
     return cpuNanos;
   }

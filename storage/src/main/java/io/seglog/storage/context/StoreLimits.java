@@ -110,6 +110,16 @@ public record StoreLimits(
     return Math.clamp(cacheBytes / 8 / getReadBufferBytes(), 0, 256);
   }
 
+  /** Returns the size of the cache pages that the workers may keep beyond their eviction. */
+  public long getMaxRetainedBytes() {
+    return cacheBytes / 4 * 3;
+  }
+
+  /** Returns the size of the indexes and checkpoints that may await the maintenance worker. */
+  public long getMaxMaintenanceBytes() {
+    return Math.max(1 << 20, cacheBytes / 8);
+  }
+
   /** Returns the size of the cache pages of which readers may hold slices. */
   public long getMaxLentBytes() {
     return cacheBytes / 4;

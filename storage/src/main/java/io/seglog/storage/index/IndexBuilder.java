@@ -96,6 +96,11 @@ public final class IndexBuilder implements FileIndex, AutoCloseable {
     this.allocator = allocator;
   }
 
+  /** Returns the memory of the entries of {@code chunkCount} chunks. */
+  public static long computeMemoryBytes(int chunkCount) {
+    return (long) Math.ceilDiv(chunkCount, CHUNKS_PER_BLOCK) * CHUNKS_PER_BLOCK * ENTRY_BYTES;
+  }
+
   /** Adds an intact chunk. It extends the last extent of its segment if it continues that. */
   public void addChunk(Frame.Chunk chunk) {
     addChunk(chunk, -1);

@@ -39,12 +39,18 @@ public final class LogIndexer {
     maxUnindexedCount = 2 * limits.sortedFileCount() + 1;
   }
 
-  /** Takes a file whose last frame is durable, and sets its usage before any later task ends. */
-  public void addFile(DataFile file) {
+  /**
+   * Takes a file whose last frame is durable. Sets its usage and runs {@code callback} before any
+   * later task ends.
+   */
+  public void addFile(DataFile file, Runnable callback) {
     IndexBuilder builder = file.getIndexBuilder();
     worker.submitQuery(
         () -> DataFile.Usage.fromExtents(builder.listExtents(_ -> true)),
-        usage -> file.usage = usage,
+        usage -> {
+          file.usage = usage;
+          callback.run();
+        },
         errorHandler);
     unindexedFiles.add(file);
     writeDueIndexes();

@@ -60,9 +60,9 @@ public final class BulkFiles {
     }
     TailCache.PinnedPages pages =
         cache.isCached(file.firstCacheAddress) && context.limits().backgroundBytesPerTick() > 0
-            ? cache.retainPages(file.firstCacheAddress, file.lastCacheAddress)
+            ? cache.tryRetainPages(file.firstCacheAddress, file.lastCacheAddress)
             : null;
-    Runnable releasePages = pages == null ? () -> {} : pages::release;
+    Runnable releasePages = pages == null ? () -> {} : () -> cache.releaseRetainedPages(pages);
     worker.submitQuery(
         () -> finishFile(file, pages, largeChunkBytes),
         tail -> {
