@@ -1,6 +1,7 @@
 package io.seglog.replication.recovery;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.Result;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 final class LocalTails {
   static final int CHUNK_BYTES = 512 << 10;
 
+  final TailTransfers transfers;
   private final PeerContext context;
   private final FollowerReplicas followers;
   private final SegmentStore store;
@@ -29,6 +31,7 @@ final class LocalTails {
     this.context = context;
     this.followers = followers;
     store = context.loop().store();
+    transfers = new TailTransfers(context.loop());
     copiedBatchCount =
         context.registerCounter(
             "replication_tail_batches_copied", "Batches that recoveries added to local replicas.");
@@ -59,6 +62,20 @@ final class LocalTails {
     } else {
       stored.readBatches(offset, stored.getEndOffset(), CHUNK_BYTES, /* urgent= */ true, callback);
     }
+  }
+
+  /**
+   * As {@link #writeChunk}, for the recovery of another broker. It adds no batch while too many are
+   * unsynced, and that broker then continues at the end offset in the response.
+   */
+  Result<Empty> receiveChunk(SegmentId segmentId, long baseOffset, ByteBuf batches) {
+    ByteBuf acceptedBatches = transfers.canReceiveChunk() ? batches : Unpooled.EMPTY_BUFFER;
+    int sizeBytes = acceptedBatches.readableBytes();
+    Result<Empty> result = writeChunk(segmentId, baseOffset, acceptedBatches);
+    if (result.isSuccess()) {
+      transfers.recordReceivedChunk(sizeBytes);
+    }
+    return result;
   }
 
   /**

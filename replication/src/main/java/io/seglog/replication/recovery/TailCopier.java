@@ -17,12 +17,14 @@ import java.util.function.Consumer;
 final class TailCopier {
   private final PeerContext context;
   private final LocalTails tails;
+  private final TailTransfers transfers;
   private final SegmentId segmentId;
   private final long baseOffset;
 
   TailCopier(PeerContext context, LocalTails tails, SegmentId segmentId, long baseOffset) {
     this.context = context;
     this.tails = tails;
+    transfers = tails.transfers;
     this.segmentId = segmentId;
     this.baseOffset = baseOffset;
   }
@@ -49,9 +51,26 @@ final class TailCopier {
   }
 
   /**
-   * Reads from the batch that contains {@code offset}. The buffer is valid only in the callback.
+   * Reads from the batch that contains {@code offset}. The buffer is valid only in the callback,
+   * and counts toward the {@link TailTransfers} until the writes of the callback are durable.
    */
   void readChunk(BrokerIdentity source, long offset, Consumer<Result<ByteBuf>> callback) {
+    Consumer<Result<ByteBuf>> completion =
+        result -> {
+          try {
+            callback.accept(result);
+          } finally {
+            context.loop().store().awaitDurability(_ -> transfers.releaseSlot());
+          }
+        };
+    transfers.acquireSlot(
+        source.getBrokerId(),
+        () -> requestChunk(source, offset, completion),
+        failure -> callback.accept(Result.ofFailure(failure)));
+  }
+
+  private void requestChunk(
+      BrokerIdentity source, long offset, Consumer<Result<ByteBuf>> callback) {
     if (context.isLocalBroker(source.getBrokerId())) {
       tails.readChunk(segmentId, offset, callback);
       return;
@@ -66,7 +85,12 @@ final class TailCopier {
             PeerRequests.READ_TAIL,
             request,
             Unpooled.EMPTY_BUFFER,
-            (result, batches) -> callback.accept(result.map(_ -> batches)));
+            (result, batches) -> {
+              if (result.isFailure()) {
+                transfers.reportFailure(source.getBrokerId(), result.getFailure());
+              }
+              callback.accept(result.map(_ -> batches));
+            });
   }
 
   /** Makes the disk of {@code target}, which ends at {@code offset}, reach {@code endOffset}. */
@@ -76,13 +100,26 @@ final class TailCopier {
       callback.accept(Result.DONE);
       return;
     }
-    Consumer<Result<Long>> continuation =
-        Result.forwardFailure(
-            callback, nextOffset -> pushTail(target, nextOffset, endOffset, callback));
-    tails.readChunk(
-        segmentId,
-        offset,
-        Result.forwardFailure(callback, batches -> sendChunk(target, batches, continuation)));
+    Consumer<Result<Long>> completion =
+        result -> {
+          if (result.isFailure()) {
+            transfers.reportFailure(target.getBrokerId(), result.getFailure());
+            transfers.releaseSlot();
+            callback.accept(Result.ofFailure(result.getFailure()));
+          } else {
+            transfers.releaseSlot();
+            pushTail(target, result.getValue(), endOffset, callback);
+          }
+        };
+    transfers.acquireSlot(
+        target.getBrokerId(),
+        () ->
+            tails.readChunk(
+                segmentId,
+                offset,
+                Result.forwardFailure(
+                    completion, batches -> sendChunk(target, batches, completion))),
+        failure -> callback.accept(Result.ofFailure(failure)));
   }
 
   private void sendChunk(BrokerIdentity target, ByteBuf batches, Consumer<Result<Long>> callback) {
