@@ -115,6 +115,7 @@ public final class BrokerCommand {
       name = "declare-lost",
       description = {
         "Excludes a failed broker's disk for good, so that nothing waits for it.",
+        "Use it only if the disk is gone: its records can never be read again.",
         "This asserts that the other brokers run on their current disks, not on older copies."
       },
       footer = "  seglog broker declare-lost 3")
@@ -128,7 +129,9 @@ public final class BrokerCommand {
           @Nullable Long storageId,
       @Option(
               names = "--accept-data-loss",
-              description = "Proceeds even if a shard can then never have a quorum again.")
+              description =
+                  "Proceeds even if a shard can then never have a quorum again, or the disk holds"
+                      + " the last copy of records.")
           boolean acceptsDataLoss,
       @Mixin ClientOptions options) {
     var request =

@@ -90,7 +90,7 @@ final class ShardRecoveryReports {
     if (!obstacles.isEmpty()) {
       throw new CommandException(
           CommandException.RETRYABLE_STATUS,
-          "shard %d has a quorum again, but %s wait for replicas. Start their brokers, or declare them lost; for the steps, run: seglog cluster status"
+          "shard %d has a quorum again, but %s wait for replicas. Start their brokers, and declare lost only a disk that is gone for good; for the steps, run: seglog cluster status"
               .formatted(report.id(), String.join(" and ", obstacles)));
     }
   }

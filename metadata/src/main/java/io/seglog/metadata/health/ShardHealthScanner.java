@@ -60,8 +60,10 @@ public final class ShardHealthScanner {
   private final Set<Integer> criticalBrokerIds = new TreeSet<>();
   private final Set<Long> soleCopyStorageIds = new TreeSet<>();
   private final Set<ReplicaSet> lostReplicaSets = new HashSet<>();
+  private final LastCopyCheck lastCopyCheck;
 
-  private ShardHealthScanner(ReplicaClassifier classifier) {
+  private ShardHealthScanner(GetShardHealth request, ReplicaClassifier classifier) {
+    lastCopyCheck = new LastCopyCheck(request.getExclusion(), classifier.membership());
     this.classifier = classifier;
     domains = FailureDomains.of(classifier.membership());
   }
@@ -75,7 +77,8 @@ public final class ShardHealthScanner {
       long nowMillis,
       Consumer<ShardHealth> callback) {
     var scanner =
-        new ShardHealthScanner(classifier.withAbsentStorages(request.getAbsentStorageIdsList()));
+        new ShardHealthScanner(
+            request, classifier.withAbsentStorages(request.getAbsentStorageIdsList()));
     scanner.health.setLeaderId(classifier.membership().getLocalMember().getBrokerId());
     scanner.counts.setTopicCount(topics.listTopics().size()).setRangeCount(topics.getRangeCount());
     var sealedCounts =
@@ -141,6 +144,7 @@ public final class ShardHealthScanner {
   private void addActiveSegment(Topic topic, SegmentDescription description) {
     List<BrokerIdentity> replicas = description.getSegment().getReplicasList();
     counts.setActiveCount(counts.getActiveCount() + 1);
+    lastCopyCheck.addActiveSegment(replicas);
     var brokerIds = new ArrayList<Integer>(replicas.size());
     var runningIds = new ArrayList<Integer>(replicas.size());
     for (BrokerIdentity replica : replicas) {
@@ -180,6 +184,7 @@ public final class ShardHealthScanner {
 
   private void addSealedSegments(ReplicaSet replicaSet, long segmentCount) {
     counts.setSealedCount(counts.getSealedCount() + segmentCount);
+    lastCopyCheck.addSealedSegments(replicaSet);
     boolean intact =
         replicaSet.completeMask() == ReplicaSet.FULL_MASK
             && replicaSet.replicas().size() == ReplicaSet.FULL_SIZE;
@@ -257,6 +262,7 @@ public final class ShardHealthScanner {
     return health
         .putAllActiveCountsByBroker(activeCounts)
         .putAllSegmentCountsByBroker(segmentCounts)
+        .setExclusionEffect(lastCopyCheck.getEffect())
         .addAllCriticalBrokerIds(criticalBrokerIds)
         .addAllSoleCopyStorageIds(soleCopyStorageIds)
         .addAllStorageIds(

@@ -1,11 +1,14 @@
 package io.seglog.metadata.health;
 
+import io.seglog.membership.Membership;
 import io.seglog.metadata.hosting.CapturedLog;
 import io.seglog.metadata.state.ReplicaSet;
 import io.seglog.metadata.state.SealedSegments;
 import io.seglog.metadata.state.ShardListener;
 import io.seglog.metadata.state.ShardState;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.ExclusionEffect;
+import io.seglog.protocol.message.PlannedExclusion;
 import io.seglog.protocol.message.SegmentEnds;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,13 @@ public record ShardReplicaSets(
         || activeSets.stream()
             .flatMap(List::stream)
             .anyMatch(replica -> isOnOtherStorage(replica) && !classifier.isReadable(replica));
+  }
+
+  public ExclusionEffect computeExclusionEffect(PlannedExclusion exclusion, Membership membership) {
+    var check = new LastCopyCheck(exclusion, membership);
+    sealedSegmentsBySet.keySet().forEach(check::addSealedSegments);
+    activeSets.forEach(check::addActiveSegment);
+    return check.getEffect();
   }
 
   public List<ListedCopies> listOtherCopies(ReplicaClassifier classifier) {

@@ -64,7 +64,7 @@ final class ReplicaStatuses {
     }
     if (!awaited.isEmpty()
         && 2 * (awaited.size() + incomplete.size() + lost.size()) < voters.size()) {
-      problem.append(", or run `seglog broker declare-lost` for each that cannot return");
+      problem.append(", or run `seglog broker declare-lost` for each whose disk is gone for good");
     } else {
       problem.append(
           "; if half or more of the voters cannot return intact, run `seglog shard recover %d --accept-data-loss`"

@@ -64,7 +64,7 @@ final class UncleanRebuild {
   static Result<Source> createSourceFailure(int brokerId, Failure cause) {
     return Result.ofFailure(
         ErrorCode.REPLICA_UNAVAILABLE,
-        "brokerId=%d may hold records of the segment, so it must answer or be declared lost: %s"
+        "brokerId=%d may hold records of the segment, so it must answer. Start it; declare it lost only if its disk is gone for good: %s"
             .formatted(brokerId, Failures.formatFailure(cause)));
   }
 
@@ -79,7 +79,7 @@ final class UncleanRebuild {
         ? Result.ofValue(new Source(reply.broker(), Math.min(reply.endOffset(), maxEndOffset)))
         : Result.ofFailure(
             ErrorCode.REPLICA_UNAVAILABLE,
-            "the previous data directory of brokerId=%d is not declared lost"
+            "the previous data directory of brokerId=%d may hold records of the segment. Mount it; declare it lost only if it is gone for good"
                 .formatted(replica.getBrokerId()));
   }
 

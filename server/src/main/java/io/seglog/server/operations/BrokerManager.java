@@ -14,6 +14,7 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ManageBrokerRequest;
 import io.seglog.protocol.message.ManageBrokerResponse;
 import io.seglog.protocol.message.SetBrokerStateRequest;
+import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.server.operations.CommandSession.Command;
 import java.util.List;
 import java.util.OptionalLong;
@@ -35,6 +36,9 @@ record BrokerManager(
       describeRemainingWork("it has a newer data directory");
   private static final Result<ManageBrokerResponse> PRODUCER_BACKLOG =
       describeRemainingWork("Kafka batches to forward");
+
+  /** The receiver's checks may each wait for a shard or a broker that does not answer. */
+  private static final long FORWARDING_TIMEOUT_NANOS = 4 * BrokerCaller.TIMEOUT_NANOS;
 
   void manageBroker(Command command) {
     ManageBrokerRequest request = command.getRequest();
@@ -366,7 +370,14 @@ record BrokerManager(
                 lastStep.accept(Result.DONE);
               } else {
                 new QuorumGuard(membership, caller)
-                    .checkExclusion(storage, intendedStorages, lastStep);
+                    .checkExclusion(
+                        storage,
+                        intendedStorages,
+                        Result.forwardFailure(
+                            lastStep,
+                            _ ->
+                                new LastCopyGuard(membership, caller, healthService)
+                                    .checkExclusion(storage, intendedStorages, lastStep)));
               }
             }));
   }
@@ -387,11 +398,14 @@ record BrokerManager(
     if (members.isEmpty()) {
       command.sendResult(createShortageResult(request.getBrokerId(), 1, /* mayRetry= */ true));
     } else {
-      caller.callBroker(
-          members.getFirst().getBrokerId(),
-          OperatorMethods.MANAGE_BROKER,
-          request.build(),
-          command::sendResult);
+      caller
+          .rpc()
+          .call(
+              Endpoint.ofControlLoop(members.getFirst().info()),
+              OperatorMethods.MANAGE_BROKER,
+              request.build(),
+              FORWARDING_TIMEOUT_NANOS,
+              command::sendResult);
     }
   }
 

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.ClusterHealth;
 import io.seglog.protocol.message.ClusterHealthRequest;
 import io.seglog.protocol.message.GetShardHealth;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardHealth;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
@@ -131,39 +132,47 @@ public final class ClusterHealthService {
     return Math.ceilDiv(MAX_PENDING_DETAIL_COUNT, Math.max(1, detailCount));
   }
 
+  void getShardHealth(
+      ShardInfo shard, GetShardHealth.Builder request, Consumer<Result<ShardHealth>> callback) {
+    control
+        .router()
+        .submitOperation(
+            Operation.newBuilder()
+                .setGetShardHealth(request.setShardId(shard.getShardId()))
+                .setIntervalEpoch(shard.getIntervalEpoch())
+                .build(),
+            SHARD_TIMEOUT_NANOS,
+            result -> callback.accept(result.map(OperationResult::getShardHealth)));
+  }
+
   private void inspectShard(
       ShardInfo shard,
       ClusterHealthRequest clusterRequest,
       HealthReport report,
       Runnable callback) {
-    var request = GetShardHealth.newBuilder().setShardId(shard.getShardId());
+    var request = GetShardHealth.newBuilder();
     if (clusterRequest.hasDetailedBrokers()) {
       request.setDetailedBrokers(clusterRequest.getDetailedBrokers());
     }
-    control
-        .router()
-        .submitOperation(
-            Operation.newBuilder()
-                .setGetShardHealth(request)
-                .setIntervalEpoch(shard.getIntervalEpoch())
-                .build(),
-            SHARD_TIMEOUT_NANOS,
-            result -> {
-              if (result.isFailure()) {
-                report.addUnavailableShard(shard);
-                callback.run();
-                return;
-              }
-              ShardHealth health = result.getValue().getShardHealth();
-              new VoterCheck(
-                      caller,
-                      shard.getShardId(),
-                      health.getLeaderId(),
-                      members -> {
-                        report.addShard(shard, health, members);
-                        callback.run();
-                      })
-                  .checkMembers(health.getMembersList());
-            });
+    getShardHealth(
+        shard,
+        request,
+        result -> {
+          if (result.isFailure()) {
+            report.addUnavailableShard(shard);
+            callback.run();
+            return;
+          }
+          ShardHealth health = result.getValue();
+          new VoterCheck(
+                  caller,
+                  shard.getShardId(),
+                  health.getLeaderId(),
+                  members -> {
+                    report.addShard(shard, health, members);
+                    callback.run();
+                  })
+              .checkMembers(health.getMembersList());
+        });
   }
 }

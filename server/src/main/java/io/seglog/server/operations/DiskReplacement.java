@@ -64,7 +64,7 @@ public final class DiskReplacement {
   public void startWaiting() {
     LOG.warn(
         "broker.id={} had another data directory (storageId={}). If its volume is not mounted,"
-            + " mount it and restart the broker. Otherwise it is excluded after"
+            + " mount it and restart the broker. If it is gone for good, it is excluded after"
             + " disk.replacement.delay, or at once by: seglog broker declare-lost {} --storage-id"
             + " {}",
         predecessor.getBrokerId(),

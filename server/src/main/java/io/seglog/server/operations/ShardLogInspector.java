@@ -12,6 +12,7 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.InspectShardLogsRequest;
 import io.seglog.protocol.message.InspectShardLogsResponse;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardLogInspection;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.runtime.Clock;
@@ -22,6 +23,7 @@ import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.server.ControlLoop;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -103,6 +105,13 @@ final class ShardLogInspector {
             control.membership(), control.environment().clock(), broker.context().settings());
   }
 
+  static InspectShardLogsRequest.Builder createRequest(long storageId, List<ShardInfo> shards) {
+    var request = InspectShardLogsRequest.newBuilder().setStorageId(storageId);
+    shards.forEach(
+        shard -> request.addShardIds(shard.getShardId()).addLastHashes(shard.getLastHash()));
+    return request;
+  }
+
   void inspectLogs(
       InspectShardLogsRequest request, Consumer<Result<InspectShardLogsResponse>> callback) {
     if (replaying) {
@@ -146,7 +155,7 @@ final class ShardLogInspector {
       LOG.warn(
           "cannot replay the log of shardId={}: replayBytes={} and stateBytes={} exceed"
               + " limitBytes={}, which follows from state.bytes; raise the heap, or run seglog"
-              + " broker declare-lost if the missing disk is lost",
+              + " broker declare-lost if the missing disk is gone for good",
           shardId,
           replayBytes,
           stateBytes,
@@ -183,15 +192,23 @@ final class ShardLogInspector {
             result.ifPresentOrElse(
                 replay -> {
                   replaysByShard.put(shardId, replay);
+                  ShardLogInspection.Builder inspection =
+                      response
+                          .addShardsBuilder()
+                          .setShardId(shardId)
+                          .setLastPosition(replay.lastPosition);
+                  if (request.hasExclusion()) {
+                    inspection.setExclusionEffect(
+                        replay.replicaSets.computeExclusionEffect(
+                            request.getExclusion(), classifier.membership()));
+                    inspectNext.run();
+                    return;
+                  }
                   checkStorageNeeded(
                       shardId,
                       replay.replicaSets,
                       needsStorage -> {
-                        response.addShards(
-                            ShardLogInspection.newBuilder()
-                                .setShardId(shardId)
-                                .setLastPosition(replay.lastPosition)
-                                .setNeedsStorage(needsStorage));
+                        inspection.setNeedsStorage(needsStorage);
                         inspectNext.run();
                       });
                 },

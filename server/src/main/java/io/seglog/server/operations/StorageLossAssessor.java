@@ -36,7 +36,7 @@ record StorageLossAssessor(
           MessageType.ASSESS_STORAGE_LOSS, BrokerIdentity.parser(), StorageLossAssessment.parser());
 
   /** Of two equal logs, one that needs the directory is greater. */
-  private static final Comparator<ShardLogInspection> LOG_ORDER =
+  static final Comparator<ShardLogInspection> LOG_ORDER =
       Comparator.<ShardLogInspection>comparingLong(log -> log.getLastPosition().getTerm())
           .thenComparingLong(log -> log.getLastPosition().getIndex())
           .thenComparing(ShardLogInspection::getNeedsStorage);
@@ -141,15 +141,12 @@ record StorageLossAssessor(
       List<Integer> voterIds,
       List<ShardReplicaStatus> replicas,
       Consumer<String> callback) {
-    var request =
-        InspectShardLogsRequest.newBuilder()
-            .setStorageId(storage.getStorageId())
-            .addAllShardIds(shardIds)
-            .addAllLastHashes(
+    InspectShardLogsRequest request =
+        ShardLogInspector.createRequest(
+                storage.getStorageId(),
                 shardIds.stream()
                     .map(shardId ->
-                        Objects.requireNonNull(membership.getShardMap().findShard(shardId))
-                            .getLastHash())
+                        Objects.requireNonNull(membership.getShardMap().findShard(shardId)))
                     .toList())
             .build();
     FanOut.<Integer, InspectShardLogsResponse>collectResults(

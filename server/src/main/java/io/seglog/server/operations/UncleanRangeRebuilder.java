@@ -141,7 +141,7 @@ record UncleanRangeRebuilder(Broker broker, BrokerCaller caller, UncleanSealer s
       callback.accept(
           Result.ofFailure(
               ErrorCode.RANGE_UNAVAILABLE,
-              "the range takes appends, but no complete replica of the sealed segment with epoch=%d answers; start its brokers, or declare them lost"
+              "the range takes appends, but no complete replica of the sealed segment with epoch=%d answers; start its brokers, and declare lost only a disk that is gone for good"
                   .formatted(key.getEpoch())));
       return;
     }

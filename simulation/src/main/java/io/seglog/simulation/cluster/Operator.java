@@ -130,28 +130,46 @@ public final class Operator {
   }
 
   private void sendRequest(SimulatedBroker broker, ManageBrokerRequest.Action action) {
-    admin.manageBroker(
-        broker.getId(),
-        action,
-        result -> {
-          if (isFinalResult(broker, action, result)) {
-            LOG.info("{} of {} has ended", action, broker);
-            remainingWorkByBroker.remove(broker);
-            if (action == ManageBrokerRequest.Action.DECOMMISSION) {
-              cluster.removeBroker(broker);
-            }
-            rejoinedBrokers.remove(broker);
-            if (!cluster.getBrokers().contains(broker)
-                && (broker.wasUnmountedAtRemoval() || !isLastDiskExcluded(broker))) {
-              rejoinedBrokers.add(broker);
-            }
+    admin.manageBroker(broker.getId(), action, result -> handleResult(broker, action, result));
+  }
 
-          } else {
-            remainingWorkByBroker.put(
-                broker, action + ": " + result.map(ManageBrokerResponse::getRemainingWork));
-            cluster.getSimulator().schedule(POLL_INTERVAL, () -> sendRequest(broker, action));
-          }
-        });
+  /** The disk of a removed broker is gone, which is when the refusal advises this option. */
+  private void acceptLossOfLastCopy(SimulatedBroker broker) {
+    cluster.countEvent("accepted_losses");
+    ManageBrokerRequest.Action action = ManageBrokerRequest.Action.DECLARE_LOST;
+    admin.manageBroker(
+        ManageBrokerRequest.newBuilder()
+            .setBrokerId(broker.getId())
+            .setAction(action)
+            .setAcceptsShardLoss(true)
+            .build(),
+        result -> handleResult(broker, action, result));
+  }
+
+  private void handleResult(
+      SimulatedBroker broker,
+      ManageBrokerRequest.Action action,
+      Result<ManageBrokerResponse> result) {
+    if (isFinalResult(broker, action, result)) {
+      LOG.info("{} of {} has ended", action, broker);
+      remainingWorkByBroker.remove(broker);
+      if (action == ManageBrokerRequest.Action.DECOMMISSION) {
+        cluster.removeBroker(broker);
+      }
+      rejoinedBrokers.remove(broker);
+      if (!cluster.getBrokers().contains(broker)
+          && (broker.wasUnmountedAtRemoval() || !isLastDiskExcluded(broker))) {
+        rejoinedBrokers.add(broker);
+      }
+    } else if (result.hasErrorCode(ErrorCode.INVALID_REQUEST)
+        && result.getFailure().getMessage().contains("last copy")
+        && !cluster.getBrokers().contains(broker)) {
+      acceptLossOfLastCopy(broker);
+    } else {
+      remainingWorkByBroker.put(
+          broker, action + ": " + result.map(ManageBrokerResponse::getRemainingWork));
+      cluster.getSimulator().schedule(POLL_INTERVAL, () -> sendRequest(broker, action));
+    }
   }
 
   private boolean isFinalResult(

@@ -69,7 +69,13 @@ class LastCopyTest {
     holder.startIfStopped();
     fixture.runSeconds(10);
     if (declaredLost) {
-      fixture.admin.manageBroker(holder.getId(), ManageBrokerRequest.Action.DECLARE_LOST, _ -> {});
+      fixture.admin.manageBroker(
+          ManageBrokerRequest.newBuilder()
+              .setBrokerId(holder.getId())
+              .setAction(ManageBrokerRequest.Action.DECLARE_LOST)
+              .setAcceptsShardLoss(true)
+              .build(),
+          _ -> {});
     }
     fixture.runSeconds(150);
 

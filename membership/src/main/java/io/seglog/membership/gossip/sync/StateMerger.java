@@ -89,7 +89,7 @@ public final class StateMerger {
   public void mergeLostStorage(LostStorage lostStorage, boolean isRumor) {
     if (local.hasStorage(lostStorage)) {
       local.failProcess(
-          "the data directory of broker.id=%d (storageId=%x) was %s. If the broker has since run on another directory, such as the mount point of this one, start it on that again. Otherwise start with an empty data directory to rejoin."
+          "the data directory of broker.id=%d (storageId=%x) was %s. If the broker has since run on another directory, such as the mount point of this one, start it on that again. Otherwise start with another, empty data directory to rejoin, and keep this one until seglog cluster status is healthy."
               .formatted(
                   lostStorage.getBrokerId(),
                   lostStorage.getStorageId(),
