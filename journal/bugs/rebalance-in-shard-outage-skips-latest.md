@@ -26,3 +26,4 @@ instead, so one of the two ranges must skip, and G4 decides for the healthy one.
 
 **Test:** `ShardOutageClientsTest.defersRebalanceForNewMemberWhileOwnerHasUnknownPosition`, `defersRebalanceAfterLeaveUnlessHealthyRangeLacksOwnerAndOffset` and `rebalancesForNewMemberOnceOwnerOfUnknownPositionHasLeft` failed without the fix.
 `keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage`, whose owner joins by itself, is still expected to fail.
+On five real brokers, eager and cooperative librdkafka 2.0.2 and kafka-python 2.0.2 skipped none of 100 records after a second member had joined, in two runs.

@@ -58,6 +58,21 @@ record HintPolicy(
         && call.getHeader().correlationId() == firstCorrelationId;
   }
 
+  /**
+   * Returns whether a listing of all topics may be for a pattern subscription, which drops a topic
+   * without partitions. KafkaJS matches its pattern only once.
+   */
+  boolean needsRoutesInListing(KafkaCall<MetadataRequest> call) {
+    ClientProfile profile = connection.getProfile();
+    if (ListingDetail.selectDetail(call) != ListingDetail.ALL_LEADERS || isDiscardedListing(call)) {
+      return false;
+    }
+    return profile.prefersErrorOfRepeatedTopic()
+        || profile.readsOneEntryOfRepeatedTopic()
+        || call.getVersion() < ClientProfile.FIRST_AUTO_CREATION_VERSION
+        || call.getRequest().allowAutoTopicCreation();
+  }
+
   /** DescribeTopics, which rejects a repeated topic, never permits creation. */
   private Format selectSingleEntryFormat(MetadataRequest request, int topicCount) {
     boolean hasProduced = connection.hasUsedApi(ApiKeys.PRODUCE);

@@ -23,6 +23,8 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A topic that a listing has without partitions leaves a Java consumer's pattern. Kafka Streams
@@ -59,6 +61,25 @@ class PatternOutageTest {
     killBrokers(voterIds.subList(1, voterIds.size()));
 
     assertThat(isTopicListedWithPartitions()).isTrue();
+  }
+
+  /** kafka-python and aiokafka send no name. Their admin clients forbid the creation of topics. */
+  @ParameterizedTest
+  @CsvSource({
+    "librdkafka, 4, false, 1",
+    "librdkafka, 4, true, 0",
+    "'', 1, true, 1",
+    "'', 7, true, 1",
+    "'', 7, false, 0"
+  })
+  void listsPartitionsForConsumersOfOtherLibraries(
+      String library, int version, boolean allowsCreation, int expectedCount) {
+    killBrokers(voterIds.subList(1, voterIds.size()));
+    var request =
+        new MetadataRequestData().setTopics(null).setAllowAutoTopicCreation(allowsCreation);
+
+    assertThat(countPartitions(cluster.connectKafkaClient(library).callApi(request, version)))
+        .isEqualTo(expectedCount);
   }
 
   /** Only a disconnect makes a consumer that has dropped the topic refresh its metadata early. */

@@ -225,8 +225,7 @@ class StaleRouteHintTest {
     listAllTopics(client);
 
     for (SimulatedKafkaClient caller : List.of(client, openConnection(voters.getFirst()))) {
-      assertThat(listAllTopics(caller).topics())
-          .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
+      assertErrorsPrecedeRoutes(listAllTopics(caller));
     }
   }
 
@@ -240,8 +239,7 @@ class StaleRouteHintTest {
     javaClient.callApi(new ApiVersionsRequestData(), 2);
 
     for (SimulatedKafkaClient client : List.of(goClient, javaClient)) {
-      assertThat(listAllTopics(client).topics())
-          .satisfiesExactly(StaleRouteHintTest::assertUnavailable);
+      assertErrorsPrecedeRoutes(listAllTopics(client));
     }
   }
 
@@ -337,6 +335,20 @@ class StaleRouteHintTest {
     SimulatedKafkaClient client = openConnection(broker);
     client.callApi(new ApiVersionsRequestData(), 2);
     return client;
+  }
+
+  private static void assertErrorsPrecedeRoutes(MetadataResponseData listing) {
+    assertThat(listing.topics())
+        .map(entry ->
+            entry.name()
+                + " "
+                + Errors.forCode(entry.errorCode())
+                + " "
+                + entry.partitions().size())
+        .containsExactly(
+            "<unavailable-shard-0> LEADER_NOT_AVAILABLE 0",
+            TOPIC + " LEADER_NOT_AVAILABLE 0",
+            TOPIC + " NONE 1");
   }
 
   private static MetadataResponseData listAllTopics(SimulatedKafkaClient client) {
