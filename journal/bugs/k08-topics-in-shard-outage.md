@@ -4,6 +4,9 @@
 
 **Status in 0.4:** A limit (W14 of [the known losses](../known-losses.md)).
 
+**Status in 0.5:** Still a limit, for the reason below, and nothing new was built for it. Every stale entry follows one with the retryable error. A restarted replica
+[no longer falls back to its snapshot](client-full-restart-rebalances-classic-java.md). Refusing without routes would make Java and librdkafka groups rebalance, and `latest` members skip records.
+
 **Found by:** the project's own journal.
 
 **Symptom:** A replica that missed the last commits can supply an old partition count, or a deleted topic, as routes. A new librdkafka consumer whose
