@@ -3,6 +3,7 @@ package io.seglog.transactions;
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.register.RegisterFunction;
+import io.seglog.metadata.register.WorkClass;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.AbortPage;
@@ -36,7 +37,7 @@ final class AbortPages {
     this.ids = ids;
   }
 
-  /** Starts a move if the chosen {@code state} needs one. The next write repeats a failed move. */
+  /** Starts a move if the chosen {@code state} needs one. A later call repeats a failed move. */
   void moveExcessAborts(IdState state) {
     TransactionalIdRecord record = state.record();
     if (record.getAbortsCount() <= MAX_UNPAGED_COUNT || !pagingIds.add(state.transactionalId())) {
@@ -54,7 +55,7 @@ final class AbortPages {
           AbortPage page =
               extendPage(value.map(AbortPages::parsePage), record, startsPage, endNumber);
           return new RegisterFunction.Change<>(
-              Optional.of(page.toByteString()), page.getAbortsCount());
+              Optional.of(page.toByteString()), page.getAbortsCount(), WorkClass.CONTINUE);
         },
         IdRegisters.TIMEOUT_NANOS,
         Result.forwardFailure(
@@ -86,7 +87,8 @@ final class AbortPages {
                         .setWriteTimeMillis(registers.getLatestMillis())
                         .build()
                         .toByteString()),
-                Empty.getDefaultInstance()),
+                Empty.getDefaultInstance(),
+                WorkClass.FINISH),
         IdRegisters.TIMEOUT_NANOS,
         callback);
   }

@@ -6,6 +6,7 @@ import com.google.protobuf.Parser;
 import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.register.RegisterFunction;
 import io.seglog.metadata.register.RegisterScan;
+import io.seglog.metadata.register.WorkClass;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
@@ -38,6 +39,10 @@ final class IdRegisters {
   private static final long CACHE_BYTES = 8 << 20;
   private static final int CACHE_ENTRY_BYTES = 320;
   private static final int SCAN_PAGE_SIZE = 64;
+  private static final int FULL_RETRY_DELAY_MILLIS = 1000;
+
+  /** An existing id may take this much on a full shard, enough to begin an ordinary transaction. */
+  private static final int GUARANTEED_VALUE_BYTES = 1024;
 
   private record Decision<T>(Optional<IdState> state, Result<T> result) {}
 
@@ -97,7 +102,11 @@ final class IdRegisters {
             state
                 .map(existing -> stampChange(state, transition.apply(existing)))
                 .orElseGet(() -> new Decision<>(state, Result.ofFailure(absence.get()))),
-        callback);
+        result ->
+            callback.accept(
+                result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED)
+                    ? Result.ofFailure(createFullFailure(result.getFailure().getMessage()))
+                    : result));
   }
 
   /** Applies {@code change} to an existing id, and reports the resulting state. */
@@ -248,10 +257,13 @@ final class IdRegisters {
         createKey(transactionalId),
         account,
         value -> {
-          Decision<T> decision =
-              decider.apply(value.map(bytes -> parseState(transactionalId, bytes)));
+          Optional<IdState> old = value.map(bytes -> parseState(transactionalId, bytes));
+          Decision<T> decision = decider.apply(old);
           return new RegisterFunction.Change<>(
-              decision.state().map(state -> state.record().toByteString()), decision);
+              decision.state().map(state -> state.record().toByteString()),
+              decision,
+              old.flatMap(previous -> decision.state().map(next -> classifyChange(previous, next)))
+                  .orElse(WorkClass.GROW));
         },
         TIMEOUT_NANOS,
         Result.forwardFailure(
@@ -260,6 +272,22 @@ final class IdRegisters {
               decision.state().ifPresent(state -> recordState(state, /* isWritten= */ true));
               callback.accept(decision.result());
             }));
+  }
+
+  /**
+   * Each commit, abort, fence and timeout ends a number. {@link IdState#MAX_ABORT_COUNT} bounds
+   * what those add.
+   */
+  private static WorkClass classifyChange(IdState previous, IdState next) {
+    return next.getCurrentNumber() > previous.getCurrentNumber()
+            || next.record().getSerializedSize() <= GUARANTEED_VALUE_BYTES
+        ? WorkClass.FINISH
+        : WorkClass.CONTINUE;
+  }
+
+  /** Returns the retryable refusal for an existing id on full shards. */
+  static Failure createFullFailure(String message) {
+    return Failures.createOverloaded(message, FULL_RETRY_DELAY_MILLIS);
   }
 
   private static Failure createAbsenceFailure(String transactionalId) {

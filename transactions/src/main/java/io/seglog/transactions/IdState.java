@@ -22,9 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** A value of a transactional id's register, with its queries and its pure transitions. */
 record IdState(String transactionalId, TransactionalIdRecord record) {
   /**
-   * Only commits separate abort intervals, so refusing them bounds the value while paging fails.
+   * Bounds the value while paging fails. A transaction that begins with this many abort intervals
+   * gets neither records nor offsets in, nor the commit that would start another interval.
    */
-  static final int MAX_ABORT_COUNT = 1024;
+  static final int MAX_ABORT_COUNT = 64;
 
   static final int MAX_GROUP_COUNT = 1024;
 
@@ -93,6 +94,16 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
         : Result.ofFailure(createUnknownFailure(transactionalId, producerId));
   }
 
+  /** The count never rises during a transaction, so one that has passed this check can commit. */
+  Result<Empty> checkAbortLimit() {
+    return record.getAbortsCount() < MAX_ABORT_COUNT
+        ? Result.DONE
+        : Result.ofFailure(
+            IdRegisters.createFullFailure(
+                "transactional id %s has %d abort intervals, and its shards have no memory for more; raise metadata.shard.max.register.bytes or metadata.state.bytes"
+                    .formatted(Failures.quoteText(transactionalId), record.getAbortsCount())));
+  }
+
   /** Returns the transaction that the batches of {@code sender} join. */
   Result<BegunNumber> findBegunNumber(BatchSender sender) {
     var producer = new TransactionalProducer(transactionalId, sender.producerId(), sender.epoch());
@@ -106,7 +117,7 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     return checkOwner(producer)
         .flatMap(_ ->
             isOpen
-                ? Result.ofValue(new BegunNumber(getCurrentNumber(), abortEndNumber))
+                ? checkAbortLimit().map(_ -> new BegunNumber(getCurrentNumber(), abortEndNumber))
                 : Result.ofFailure(
                     sender.isVersion2()
                         ? ErrorCode.STALE_EPOCH
@@ -202,6 +213,9 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
               "no open transaction of epoch=%d includes group %s"
                   .formatted(producer.epoch(), Failures.quoteText(group))));
     }
+    if (checkAbortLimit().isFailure()) {
+      return keepState(Result.ofFailure(checkAbortLimit().getFailure()));
+    }
     PendingOffsets.Builder transaction =
         PendingOffsets.newBuilder()
             .setTransaction(producer.createKey(getCurrentNumber()))
@@ -278,12 +292,8 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
                   "the transaction of epoch=%d has already ended, and committed=%b is not its outcome"
                       .formatted(producer.epoch(), commits)));
     }
-    if (commits && record.getAbortsCount() >= MAX_ABORT_COUNT) {
-      return keepState(
-          Result.ofFailure(
-              ErrorCode.STORAGE_QUOTA_EXCEEDED,
-              "transactional id %s has %d abort intervals, and the shards have no memory for more"
-                  .formatted(Failures.quoteText(transactionalId), record.getAbortsCount())));
+    if (commits && checkAbortLimit().isFailure()) {
+      return keepState(Result.ofFailure(checkAbortLimit().getFailure()));
     }
     TransactionalIdRecord.Builder next =
         AddedRanges.removeAllRanges(record.toBuilder()).clearGroupHashes();

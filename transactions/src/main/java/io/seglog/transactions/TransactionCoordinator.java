@@ -349,10 +349,13 @@ public final class TransactionCoordinator {
 
   private void publishState(IdState state, boolean isWritten) {
     notifier.sendOutcomes(state);
+    // An id at its limit begins no transaction, so only the reads of its refused batches remain.
+    if (isWritten || state.checkAbortLimit().isFailure()) {
+      pages.moveExcessAborts(state);
+    }
     if (!isWritten) {
       return;
     }
-    pages.moveExcessAborts(state);
     Member preferred = selector.selectCoordinator(state.computeHash());
     if (!selector.isLocal(preferred)) {
       rpc.call(

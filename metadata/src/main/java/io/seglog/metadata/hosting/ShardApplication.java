@@ -1,6 +1,8 @@
 package io.seglog.metadata.hosting;
 
 import com.google.protobuf.ByteString;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ShardInfo;
 import java.util.List;
 import java.util.function.Supplier;
@@ -56,6 +58,11 @@ public interface ShardApplication<R> {
   /** Returns whether the state has outgrown one shard. */
   default boolean needsSplit() {
     return false;
+  }
+
+  /** Fails while a split, whatever its reason, must wait. */
+  default Result<Empty> checkSplitAllowed() {
+    return Result.DONE;
   }
 
   /** Called when {@link ShardGroup#isLeader} changes. */

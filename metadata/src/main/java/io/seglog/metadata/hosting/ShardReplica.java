@@ -152,7 +152,8 @@ final class ShardReplica<R> implements ShardGroup<R> {
   @Override
   public Result<Empty> proposeSplit() {
     flushTask.requestRun();
-    return ShardSplitter.proposeSplit(context, node);
+    return (application == null ? Result.DONE : application.checkSplitAllowed())
+        .flatMap(_ -> ShardSplitter.proposeSplit(context, node));
   }
 
   boolean needsSplit() {

@@ -16,6 +16,7 @@ import io.seglog.metadata.state.Topic;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.OperationResult;
@@ -117,6 +118,11 @@ final class HostedShard implements ShardApplication<List<Result<Reply>>> {
   @Override
   public boolean needsSplit() {
     return leader != null && leader.needsSplit();
+  }
+
+  @Override
+  public Result<Empty> checkSplitAllowed() {
+    return leader == null ? Result.ofFailure(ShardLeader.NOT_LEADER) : leader.checkSplitAllowed();
   }
 
   ShardInfo getShardInfo() {

@@ -124,13 +124,16 @@ final class ShardCapacity {
     return computeShareBytes() / FULL_VOTER_RESERVE_DIVISOR;
   }
 
-  /** The last eighth is a reserve for existing keys. */
+  /**
+   * The last eighth is a reserve for existing keys. A share can halve when the leader comes to host
+   * more shards, so they may take twice the share while every voter has memory for that.
+   */
   RegisterLimits computeRegisterLimits(boolean isVoterAtLimit) {
-    long maxBytes =
-        Math.min(computeRegisterShareBytes() / REGISTER_SHARE_DIVISOR, maxRegisterBytes);
+    long shareBytes = computeRegisterShareBytes() / REGISTER_SHARE_DIVISOR;
+    long maxBytes = Math.min(shareBytes, maxRegisterBytes);
     return RegisterLimits.newBuilder()
         .setNewKeyBytes(isVoterAtLimit ? 0 : maxBytes / 8 * 7)
-        .setExistingKeyBytes(maxBytes)
+        .setExistingKeyBytes(isVoterAtLimit ? maxBytes : Math.min(2 * shareBytes, maxRegisterBytes))
         .setAccountBytes(maxBytes * principalPercent / 100)
         .build();
   }

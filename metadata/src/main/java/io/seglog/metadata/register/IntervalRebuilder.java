@@ -154,7 +154,7 @@ final class IntervalRebuilder {
             done,
             value -> {
               if (value.hasVersion()) {
-                applyLocally(Proposer.createOperation(key, true).setRestore(value), done);
+                applyLocally(Proposer.createWrite(key, WorkClass.FINISH).setRestore(value), done);
               } else {
                 done.accept(Result.DONE);
               }
@@ -184,7 +184,7 @@ final class IntervalRebuilder {
               RegisterValue value = Proposer.createNextValue(latest, Proposer.getData(latest));
               proposer.callQuorum(
                   peers,
-                  Proposer.createOperation(key, true).setAccept(value),
+                  Proposer.createWrite(key, WorkClass.FINISH).setAccept(value),
                   result -> done.accept(result.map(_ -> value)));
             }));
   }
@@ -204,13 +204,6 @@ final class IntervalRebuilder {
         .log()
         .accept(
             operation.setShardId(shard.shardId()).setInterval(peers.interval()).build(),
-            result ->
-                done.accept(
-                    result.flatMap(reply ->
-                        reply.getStatus() == RegisterReply.Status.GRANTED
-                            ? Result.DONE
-                            : Result.ofFailure(
-                                ErrorCode.STORAGE_QUOTA_EXCEEDED,
-                                "registers have reached their share of metadata.state.bytes"))));
+            result -> done.accept(result.flatMap(_ -> Result.DONE)));
   }
 }

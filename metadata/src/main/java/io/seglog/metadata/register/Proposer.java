@@ -82,9 +82,9 @@ record Proposer(
       Acceptors acceptors,
       RegisterKey key,
       RegisterValue value,
-      boolean usesReserve,
+      WorkClass workClass,
       Consumer<Result<List<RegisterReply>>> callback) {
-    new QuorumCall(this, acceptors, createOperation(key, usesReserve).setAccept(value), callback)
+    new QuorumCall(this, acceptors, createWrite(key, workClass).setAccept(value), callback)
         .setUnanimityListener(() -> {
           if (!value.hasData()) {
             callQuorum(acceptors, createOperation(key, true).setPurge(value.getVersion()), _ -> {});
@@ -115,7 +115,7 @@ record Proposer(
                 new QuorumCall(
                         this,
                         acceptors,
-                        createOperation(key, true).setAccept(value),
+                        createWrite(key, WorkClass.FINISH).setAccept(value),
                         result -> callback.accept(result.map(_ -> value)))
                     .addEarlierReply(latest)
                     .sendOperations();
@@ -164,6 +164,11 @@ record Proposer(
 
   static RegisterOperation.Builder createOperation(RegisterKey key, boolean usesReserve) {
     return RegisterOperation.newBuilder().setKey(key).setUsesReserve(usesReserve);
+  }
+
+  static RegisterOperation.Builder createWrite(RegisterKey key, WorkClass workClass) {
+    return createOperation(key, workClass != WorkClass.GROW)
+        .setIgnoresLimits(workClass == WorkClass.FINISH);
   }
 
   private static RegisterReply selectLatest(List<RegisterReply> replies) {

@@ -14,8 +14,15 @@ public interface RegisterFunction<R> {
   /** Leaves the value unchanged, and returns it. */
   RegisterFunction<Optional<ByteString>> IDENTITY = value -> new Change<>(value, value);
 
-  /** An empty {@code value} deletes the register. */
-  record Change<R>(Optional<ByteString> value, R result) {}
+  /**
+   * An empty {@code value} deletes the register. Regardless of {@code workClass}, the growth of an
+   * existing value may use the reserve, and no limit refuses a value that does not grow.
+   */
+  record Change<R>(Optional<ByteString> value, R result, WorkClass workClass) {
+    public Change(Optional<ByteString> value, R result) {
+      this(value, result, WorkClass.GROW);
+    }
+  }
 
   /** {@code value} is empty if the register is absent. */
   Change<R> computeChange(Optional<ByteString> value);

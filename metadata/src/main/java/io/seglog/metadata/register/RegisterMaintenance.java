@@ -3,8 +3,6 @@ package io.seglog.metadata.register;
 import io.seglog.metadata.state.RegisterTable;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Ballot;
-import io.seglog.protocol.message.Empty;
-import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RegisterOperation;
 import io.seglog.protocol.message.RegisterReply;
 import java.util.List;
@@ -12,16 +10,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The register work of a shard's leader during one term. It has no timer, and sends nothing unless
  * an entry lacks a value or an interval awaits its rebuild.
  */
 public final class RegisterMaintenance {
-  private static final Logger LOG = LoggerFactory.getLogger(RegisterMaintenance.class);
-
   /** Twelve days of a ballot counter, which exceeds the error of any plausible clock. */
   private static final long LOST_BALLOT_MARGIN = 1L << 40;
 
@@ -42,7 +36,6 @@ public final class RegisterMaintenance {
   private final class Rebuild {
     final Acceptors acceptors;
     boolean isRunning;
-    boolean hasLoggedWarning;
 
     Rebuild(Acceptors acceptors) {
       this.acceptors = acceptors;
@@ -56,21 +49,8 @@ public final class RegisterMaintenance {
                 shard,
                 acceptors,
                 RegisterMaintenance.this::getLossFloor,
-                this::handleResult)
+                _ -> isRunning = false)
             .startRebuild();
-      }
-    }
-
-    void handleResult(Result<Empty> result) {
-      isRunning = false;
-      // The cluster's status already reports the other cause, an unavailable shard.
-      if (result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED) && !hasLoggedWarning) {
-        hasLoggedWarning = true;
-        LOG.warn(
-            "Shard {} cannot rebuild the registers of interval {} yet: {}",
-            shard.shardId(),
-            acceptors.interval(),
-            result);
       }
     }
   }

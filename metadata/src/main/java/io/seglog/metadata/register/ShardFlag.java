@@ -110,7 +110,7 @@ public final class ShardFlag {
                             acceptors.requireAll(acceptors.shardIds()),
                             key,
                             Proposer.createNextValue(previous, Optional.of(ByteString.EMPTY)),
-                            /* usesReserve= */ true,
+                            WorkClass.FINISH,
                             done))),
         callback);
   }

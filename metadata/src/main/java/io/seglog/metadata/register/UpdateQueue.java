@@ -10,6 +10,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.RegisterKey;
 import io.seglog.protocol.message.RegisterValue;
 import io.seglog.runtime.Cancellable;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,9 @@ final class UpdateQueue {
     Cancellable timeoutTimer = Cancellable.NONE;
     @Nullable Result<R> proposedResult;
 
+    /** The class of the last proposed change, or of the prepare that precedes it. */
+    WorkClass workClass = WorkClass.GROW;
+
     Update(
         RegisterFunction<R> function,
         String account,
@@ -41,6 +45,7 @@ final class UpdateQueue {
     Optional<ByteString> applyFunction(Optional<ByteString> value) {
       RegisterFunction.Change<R> change = function.computeChange(value);
       int sizeBytes = change.value().map(ByteString::size).orElse(0);
+      workClass = classifyChange(value, change);
       if (sizeBytes > Registers.MAX_VALUE_BYTES) {
         proposedResult =
             Result.ofFailure(
@@ -51,6 +56,12 @@ final class UpdateQueue {
       }
       proposedResult = Result.ofValue(change.result());
       return change.value();
+    }
+
+    /** Only the creation of an absent register needs room for its promise. */
+    void classifyPrepare() {
+      workClass =
+          usesReserve ? WorkClass.FINISH : function.computeChange(Optional.empty()).workClass();
     }
 
     /** A null {@code failure} means that the proposed value is chosen. */
@@ -114,10 +125,11 @@ final class UpdateQueue {
       return;
     }
     List<Update<?>> batch = List.copyOf(updates);
+    batch.forEach(Update::classifyPrepare);
     proposer.prepareBallot(
         acceptors,
         key,
-        batch.stream().anyMatch(update -> update.usesReserve),
+        batch.stream().anyMatch(update -> update.workClass != WorkClass.GROW),
         result -> {
           if (result.isSuccess()) {
             proposeValue(result.getValue(), /* isCached= */ false);
@@ -138,11 +150,16 @@ final class UpdateQueue {
       data = update.applyFunction(data);
     }
     RegisterValue value = Proposer.createNextValue(base.build(), data);
+    WorkClass strictestClass =
+        batch.stream()
+            .map(update -> update.workClass)
+            .min(Comparator.naturalOrder())
+            .orElse(WorkClass.FINISH);
     proposer.acceptValue(
         acceptors,
         key,
         value,
-        /* usesReserve= */ previous.hasData() || !value.hasData(),
+        strictestClass,
         result -> {
           if (result.isSuccess()) {
             cache.addValue(key, value);
@@ -154,9 +171,25 @@ final class UpdateQueue {
             // The other proposer may have finished long ago.
             startRound();
           } else {
-            handleFailure(batch, result.getFailure());
+            // The limit of the strictest class does not apply to the other updates.
+            handleFailure(
+                result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED)
+                    ? batch.stream().filter(update -> update.workClass == strictestClass).toList()
+                    : batch,
+                result.getFailure());
           }
         });
+  }
+
+  private static WorkClass classifyChange(
+      Optional<ByteString> previous, RegisterFunction.Change<?> change) {
+    if (change.value().map(ByteString::size).orElse(-1)
+        <= previous.map(ByteString::size).orElse(-1)) {
+      return WorkClass.FINISH;
+    }
+    return previous.isPresent() && change.workClass() == WorkClass.GROW
+        ? WorkClass.CONTINUE
+        : change.workClass();
   }
 
   private void handleFailure(List<Update<?>> batch, Failure failure) {

@@ -259,7 +259,9 @@ public final class RegisterTable {
     if (!operation.getUsesReserve()) {
       return limits.getNewKeyBytes();
     }
-    return entry.getAccepted().hasData() ? limits.getExistingKeyBytes() : Long.MAX_VALUE;
+    return entry.getAccepted().hasData() && !operation.getIgnoresLimits()
+        ? limits.getExistingKeyBytes()
+        : Long.MAX_VALUE;
   }
 
   private Status scanKeys(RegisterOperation operation, RegisterReply.Builder reply) {

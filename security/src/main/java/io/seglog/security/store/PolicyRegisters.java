@@ -9,6 +9,7 @@ import io.seglog.metadata.register.RegisterClient;
 import io.seglog.metadata.register.RegisterFunction.Change;
 import io.seglog.metadata.register.RegisterScan;
 import io.seglog.metadata.register.ShardFlag;
+import io.seglog.metadata.register.WorkClass;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.AccessDocument;
 import io.seglog.protocol.message.AccessHead;
@@ -54,7 +55,10 @@ record PolicyRegisters(RegisterClient client) {
         result -> callback.accept(result.map(value -> parseValue(AccessHead.parser(), value))));
   }
 
-  /** Reports false if another commit has replaced {@code expected} first. */
+  /**
+   * Reports false if another commit has replaced {@code expected} first. The size of the one head
+   * is bounded, so no limit refuses it.
+   */
   void replaceHead(AccessHead expected, AccessHead next, Consumer<Result<Boolean>> callback) {
     Long commitId = next.getRecentCommitIdsList().getLast();
     client.updateValue(
@@ -62,7 +66,7 @@ record PolicyRegisters(RegisterClient client) {
         value -> {
           AccessHead current = parseValue(AccessHead.parser(), value);
           return current.equals(expected)
-              ? new Change<>(Optional.of(next.toByteString()), true)
+              ? new Change<>(Optional.of(next.toByteString()), true, WorkClass.FINISH)
               : new Change<>(value, current.getRecentCommitIdsList().contains(commitId));
         },
         TIMEOUT_NANOS,
@@ -79,6 +83,7 @@ record PolicyRegisters(RegisterClient client) {
                 epoch,
                 document.getName(),
                 stored -> stored.getVersion() < document.getVersion() ? document : stored,
+                WorkClass.FINISH,
                 done),
         callback);
   }
@@ -97,6 +102,7 @@ record PolicyRegisters(RegisterClient client) {
                 epoch,
                 document.getName(),
                 stored -> padDocument(stored, document.getSerializedSize()),
+                WorkClass.GROW,
                 result -> {
                   if (result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED)) {
                     refusalsByName.put(document.getName(), result.getFailure());
@@ -148,6 +154,7 @@ record PolicyRegisters(RegisterClient client) {
       long epoch,
       String name,
       UnaryOperator<AccessDocument> update,
+      WorkClass workClass,
       Consumer<Result<Empty>> callback) {
     client.updateValue(
         createKey(epoch, name),
@@ -155,7 +162,8 @@ record PolicyRegisters(RegisterClient client) {
             new Change<>(
                 Optional.of(
                     update.apply(parseValue(AccessDocument.parser(), value)).toByteString()),
-                Empty.getDefaultInstance()),
+                Empty.getDefaultInstance(),
+                workClass),
         TIMEOUT_NANOS,
         callback);
   }

@@ -15,10 +15,12 @@ import io.seglog.security.policy.StoredPolicy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -133,6 +135,10 @@ final class PolicyWriter {
   private final class Batch {
     private final AccessHead head;
     private final Map<String, AccessDocument> documentsByName = new LinkedHashMap<>();
+
+    /** The documents that a change other than a revocation enlarges. */
+    private final Set<String> grownNames = new LinkedHashSet<>();
+
     private final List<Result<Boolean>> results = new ArrayList<>();
     private final AccessVersion.Builder state;
     private int sizeBytes;
@@ -154,9 +160,7 @@ final class PolicyWriter {
       }
       List<AccessDocument> grownDocuments =
           documentsByName.values().stream()
-              .filter(document ->
-                  document.getSerializedSize()
-                      > policy.getDocument(document.getName()).getSerializedSize())
+              .filter(document -> grownNames.contains(document.getName()))
               .toList();
       // The next head no longer holds the documents of this one.
       registers.writeDocuments(
@@ -191,7 +195,9 @@ final class PolicyWriter {
         return true;
       }
       AccessDocument next = changed.toBuilder().setVersion(state.getVersion() + 1).build();
-      Failure refusal = checkLimits(queued, previous, next).orElse(null);
+      // The later version can take one more byte, which does not count as growth.
+      boolean grows = changed.getSerializedSize() > previous.getSerializedSize();
+      Failure refusal = grows ? checkLimits(queued, next).orElse(null) : null;
       if (refusal != null) {
         results.add(Result.ofFailure(refusal));
         return true;
@@ -199,11 +205,14 @@ final class PolicyWriter {
       int addedBytes =
           next.getSerializedSize()
               + (pending == null ? DOCUMENT_FRAMING_BYTES : -pending.getSerializedSize());
-      if (sizeBytes + addedBytes > MAX_COMMIT_BYTES + DOCUMENT_FRAMING_BYTES) {
+      if (sizeBytes > 0 && sizeBytes + addedBytes > MAX_COMMIT_BYTES + DOCUMENT_FRAMING_BYTES) {
         return false;
       }
       sizeBytes += addedBytes;
       documentsByName.put(name, next);
+      if (grows && !AccessChanges.addsOnlyDenyRules(change)) {
+        grownNames.add(name);
+      }
       state
           .setVersion(next.getVersion())
           .setVersionSum(state.getVersionSum() + next.getVersion() - previous.getVersion());
@@ -211,8 +220,7 @@ final class PolicyWriter {
       return true;
     }
 
-    private Optional<Failure> checkLimits(
-        PendingChange queued, AccessDocument previous, AccessDocument next) {
+    private Optional<Failure> checkLimits(PendingChange queued, AccessDocument next) {
       long limitBytes = environment.memory().getLimitBytes(MemoryKind.STATE) / STATE_LIMIT_DIVISOR;
       if (next.getSerializedSize() > MAX_COMMIT_BYTES) {
         return Optional.of(
@@ -224,11 +232,8 @@ final class PolicyWriter {
                         next.getSerializedSize(),
                         MAX_COMMIT_BYTES)));
       }
-      if (next.getSerializedSize() <= previous.getSerializedSize()) {
-        return Optional.empty();
-      }
-      long reserveBytes =
-          AccessChanges.addsOnlyDenyRules(queued.change) ? limitBytes / DENY_RESERVE_DIVISOR : 0;
+      boolean isRevocation = AccessChanges.addsOnlyDenyRules(queued.change);
+      long reserveBytes = isRevocation ? limitBytes / DENY_RESERVE_DIVISOR : 0;
       if (policy.getHeapBytes() - reserveBytes > limitBytes) {
         return Optional.of(
             Failures.create(
@@ -236,7 +241,7 @@ final class PolicyWriter {
                 "the access policy has reached %d bytes, a quarter of state.bytes"
                     .formatted(limitBytes)));
       }
-      return Optional.ofNullable(queued.growthRefusal);
+      return Optional.ofNullable(isRevocation ? null : queued.growthRefusal);
     }
 
     private void replaceHead() {

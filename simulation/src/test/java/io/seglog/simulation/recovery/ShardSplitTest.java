@@ -21,6 +21,7 @@ import io.seglog.protocol.message.TopicSummary;
 import io.seglog.protocol.message.UsageReport;
 import io.seglog.protocol.message.UsageRequest;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerSettings;
 import io.seglog.server.ControlLoop;
@@ -32,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -245,7 +247,21 @@ class ShardSplitTest {
     fixture.runSeconds(4);
     assertThat(listShards(fixture)).hasSize(1);
 
+    var addedBytes = new AtomicLong(Long.MAX_VALUE / 4);
+    fixture
+        .cluster
+        .findBroker(listShards(fixture).getFirst().getVoterIds(0))
+        .orElseThrow()
+        .getMachine()
+        .getProcess()
+        .getMemory()
+        .addSource(MemoryKind.GROUPS, addedBytes::get);
+    fixture.runSeconds(2);
     fixture.cluster.addBroker();
+    fixture.runSeconds(4);
+    assertThat(listShards(fixture)).as("shards while a voter is at state.bytes").hasSize(1);
+
+    addedBytes.set(0);
 
     fixture.simulator.runUntil(
         () -> fixture.cluster.getShardMap().listShards().size() > 2, TIMEOUT);

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.operation.Registers;
+import io.seglog.metadata.register.RegisterFunction;
 import io.seglog.metadata.register.RegisterScan;
+import io.seglog.metadata.register.WorkClass;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RegisterKey;
@@ -118,6 +120,49 @@ class RegisterClientTest {
   }
 
   @Test
+  void finishesUpdateThatSharesRoundWithRefusedGrowth() {
+    writeValue(KEY, 1);
+    acceptors.limits = SimulatedAcceptors.createLimits(0, 0);
+    var results = new ArrayList<Result<Boolean>>();
+
+    for (WorkClass workClass : List.of(WorkClass.CONTINUE, WorkClass.FINISH)) {
+      caller
+          .client()
+          .updateValue(
+              KEY,
+              value ->
+                  new RegisterFunction.Change<>(
+                      value.map(bytes -> bytes.concat(ByteString.copyFromUtf8("x"))),
+                      true,
+                      workClass),
+              TIMEOUT_NANOS,
+              results::add);
+    }
+    runSeconds(1);
+
+    assertThat(results).map(Result::isSuccess).containsExactly(false, true);
+    assertThat(readSize(KEY)).contains(2);
+  }
+
+  @Test
+  void readsAndRebuildsAboveLimit() {
+    writeValue(KEY, 1);
+    acceptors.stoppedShardIds.add(2);
+    writeValue(KEY, 100);
+    acceptors.stoppedShardIds.clear();
+    acceptors.limits = SimulatedAcceptors.createLimits(0, 0);
+
+    acceptors.stoppedShardIds.add(0);
+    assertThat(readSize(KEY)).contains(100);
+
+    acceptors.stoppedShardIds.clear();
+    acceptors.recoverShard(0);
+    runSeconds(5);
+    acceptors.stoppedShardIds.add(1);
+    assertThat(readSize(KEY)).contains(100);
+  }
+
+  @Test
   void scansAndRebuildsManyPages() {
     List<RegisterKey> keys =
         IntStream.range(0, 600)
@@ -140,18 +185,21 @@ class RegisterClientTest {
   }
 
   @Test
-  void resumesRebuildUnderNewLeaderOnceFullShardHasMemory() {
+  void resumesInterruptedRebuildUnderNewLeader() {
     List<RegisterKey> keys =
         IntStream.range(0, 300).mapToObj(hash -> createKey(hash, "key")).toList();
     keys.forEach(key -> writeValue(key, 100));
-    acceptors.limits = SimulatedAcceptors.createLimits(0, 50_000);
     acceptors.recoverShard(0);
-    runSeconds(5);
+    acceptors.simulator.runUntil(
+        () -> acceptors.tables.getFirst().getSizeBytes() > 0, Duration.ofSeconds(5));
+    acceptors.stoppedShardIds.addAll(List.of(0, 1, 2));
+    runSeconds(30);
+    acceptors.stoppedShardIds.removeAll(List.of(1, 2));
     assertThat(acceptors.isRebuilding(0)).isTrue();
     assertThat(writeValue(keys.getFirst(), 99).getValue()).isTrue();
     deleteValue(keys.get(1));
 
-    acceptors.limits = SimulatedAcceptors.createLimits(0, 200_000);
+    acceptors.stoppedShardIds.clear();
     acceptors.startLeader(0);
     runSeconds(5);
     acceptors.stoppedShardIds.add(1);

@@ -220,6 +220,29 @@ class StoredPolicyTest {
   }
 
   @Test
+  void appliesRemovalsAfterLimitFallsBelowSizeOfRegisters() {
+    var scenario = new Scenario(3, 1);
+    SimulatedBroker broker = scenario.brokers.getFirst();
+    scenario.applyChanges(broker, setRates(0, 20));
+    scenario.applyChange(broker, setRate("a", RATE));
+    for (SimulatedBroker restarted : scenario.brokers) {
+      restarted.setSettings(
+          restarted.getSettings().withValue(MetadataSettings.SHARD_MAX_REGISTER_BYTES, "1KiB"));
+    }
+    scenario.restartAllBrokers();
+    scenario.waitForAll(scenario.brokers, StoredPolicy::isLoaded, RegisterCluster.TIMEOUT);
+
+    scenario.applyChanges(
+        broker, IntStream.range(0, 20).mapToObj(id -> removeRate(String.valueOf(id))).toList());
+    scenario.applyChange(broker, removeRate("a"));
+
+    assertThat(scenario.submitChanges(broker, List.of(setRate("new", RATE))))
+        .allMatch(result -> result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED));
+    scenario.restartAllBrokers();
+    scenario.requireRate(scenario.brokers, "7", 0, RegisterCluster.TIMEOUT);
+  }
+
+  @Test
   void keepsEveryChangeOfWritersThatRunDuringARewrite() {
     var scenario = new Scenario(3, 1);
     scenario.applyChanges(scenario.brokers.getLast(), setRates(0, 1001));
