@@ -14,6 +14,8 @@
 It, and sarama without a handshake, keep the repetition unless their connection has last added to an earlier transaction (`asksKafkaPythonForNoRepetitionOfOffsets`).
 On a connection without additions, their late copy equals the first request after a change of gateways, so `lateOffsetsWithoutHandshakeOrAdditionDoNotJoinNextTransaction` is expected to fail.
 
-**Cost:** `sendOffsets` fails if the gateway changes between its two requests. A late InitProducerId can still fence KafkaJS's next producer, which stores nothing wrong.
+**Another:** `sendOffsets` failed whenever the gateway changed between its two requests, 13 times in one rolling restart. KafkaJS does repeat this request after `UNKNOWN_TOPIC_OR_PARTITION`, so it now gets that.
+
+**Cost:** One retry of `sendOffsets` at such a change. A late InitProducerId can still fence KafkaJS's next producer, which stores nothing wrong.
 
 **Test:** `LateVersion1RequestTest.lateOffsetsOnOpenConnectionToFormerGatewayDoNotJoinNextTransaction`.

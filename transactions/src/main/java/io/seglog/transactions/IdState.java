@@ -245,7 +245,7 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
    * version 1 abort can also end a number that has not begun.
    *
    * @param acceptsNewEpoch whether the producer continues with the epoch in the response
-   * @param followsAddition whether the connection has had an addition since its last EndTxn
+   * @param followsAddition whether an addition since the connection's last EndTxn has not succeeded
    */
   Transition<NumberCheck> endTransaction(
       TransactionalProducer producer,
@@ -269,11 +269,8 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     long number = producer.computeNumber();
     boolean abortsVersion1 = !commits && !acceptsNewEpoch;
     if (record.hasBegunNumber() && record.getBegunNumber() >= number) {
-      // librdkafka also aborts a transaction whose only addition was refused.
-      number =
-          abortsVersion1 && followsAddition && connectionNumber == getCurrentNumber()
-              ? connectionNumber
-              : record.getBegunNumber();
+      // librdkafka also aborts a transaction whose only addition is refused or unanswered.
+      number = abortsVersion1 && followsAddition ? getCurrentNumber() : record.getBegunNumber();
       if (connectionNumber != number) {
         return keepState(Result.ofValue(new NumberCheck(false, number)));
       }

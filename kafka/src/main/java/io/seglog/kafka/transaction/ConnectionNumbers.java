@@ -67,10 +67,11 @@ public final class ConnectionNumbers {
   }
 
   void setAddedNumber(TransactionalProducer producer, long number) {
+    removeAttempt(producer);
     setNumber(new AdditionKey(producer.producerId(), producer.epoch()), number);
   }
 
-  /** Records that an addition has arrived, whatever its result, until {@link #removeAttempt}. */
+  /** Records an addition from its arrival until one succeeds, or until {@link #removeAttempt}. */
   void recordAttempt(TransactionalProducer producer) {
     setNumber(new AttemptKey(producer.producerId(), producer.epoch()), 0);
   }

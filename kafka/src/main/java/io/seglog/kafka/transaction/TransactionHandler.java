@@ -135,6 +135,10 @@ public record TransactionHandler(AdapterContext context) {
         new TransactionalProducer(
             request.transactionalId(), request.producerId(), request.producerEpoch());
     boolean acceptsNewEpoch = call.getVersion() >= FIRST_NEW_EPOCH_VERSION;
+    if (request.committed()) {
+      // An abort after a commit without an answer must not pass for that of a later transaction.
+      ConnectionNumbers.getNumbers(call).removeAttempt(producer);
+    }
     boolean followsAddition = ConnectionNumbers.getNumbers(call).hasAttempt(producer);
     runRequest(
         call,

@@ -123,6 +123,22 @@ final class LateVersion1RequestTest {
   }
 
   @Test
+  void abortsTransactionWhoseOnlyAdditionIsUnanswered() {
+    assertThat(producer.sendValue(probe.topic, "first")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    SimulatedKafkaClient connection =
+        cluster.connect(cluster.drawBroker(), SimulatedKafkaClient.JAVA);
+    connection.sendRequest(producer.createAddPartitionRequest(probe.topic), 3);
+    connection.sendRequest(producer.createEndRequest(false), 3);
+    cluster.shards.runSeconds(1);
+    connection.takeResponse();
+    connection.takeResponse();
+
+    assertThat(ProducerRequests.readError(connection.callApi(producer.createEndRequest(false), 3)))
+        .isEqualTo(NONE);
+  }
+
+  @Test
   void lateAbortAfterRefusedAdditionLeavesNextTransactionOpen() {
     assertThat(producer.sendValue(probe.topic, "aborted")).isEqualTo(NONE);
     assertThat(producer.endTransaction(false)).isEqualTo(NONE);
@@ -298,6 +314,20 @@ final class LateVersion1RequestTest {
 
     assertThat(producer.endTransaction(true)).isEqualTo(NONE);
     assertThat(cluster.fetchOffset(probe.topic, true)).contains(2L);
+  }
+
+  @Test
+  void asksKafkaJsForRepetitionAfterGatewayChangeByErrorThatItRetries() {
+    WireProducer kafkaJs = WireProducer.startProducer(cluster, "kafkajs", Protocol.KAFKAJS);
+    assertThat(kafkaJs.sendOffset(probe.topic, 1)).isEqualTo(NONE);
+    SimulatedKafkaClient gateway = cluster.connect(cluster.drawBroker(), "kafkajs");
+
+    for (Errors expected : List.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, NONE)) {
+      assertThat(
+              ProducerRequests.readError(
+                  gateway.callApi(kafkaJs.createOffsetRequest(probe.topic, 2), 1)))
+          .isEqualTo(expected);
+    }
   }
 
   @Test
