@@ -11,7 +11,7 @@ and even a read or a rebuild enlarges the entry of an acceptor that lags.
 
 **Fix:** Each change has a `WorkClass`, and `RegisterOperation.ignores_limits` exempts those that finish work or do not grow. If they share a round with refused growth, they are repeated without it.
 The bound moved from the end of a transaction to its start: an id with 64 intervals that cannot be paged gets no batch or offset in, retryably. Its reads repeat the paging, so the refusal ends with the limit.
-Existing ids may use twice the shard's share, and abort pages count as theirs, so a change of membership does not stop them.
+Existing ids may use twice the shard's share, and abort pages count as theirs, so a change of membership does not stop them. The status names shards whose registers or offsets are full.
 
 **Rejected on paper:** Reserving the largest value for each id, which would cut their number by two thirds. Keeping the bound of 1,024 intervals, with which exempt aborts could take 20 times the limit.
 

@@ -79,7 +79,7 @@ final class RangeBudget {
   private long computeSoftLimitBytes(long usedBytes) {
     long limitBytes = computeBudgetBytes() / 2;
     // A restriction of a small part of the state would save the voter nothing.
-    return usedBytes >= MIN_RESTRICTED_BYTES && voters.isAnyAtShardStateLimit()
+    return usedBytes >= MIN_RESTRICTED_BYTES && voters.isAnyAtDurableStateLimit()
         ? Math.min(limitBytes, usedBytes)
         : limitBytes;
   }

@@ -171,6 +171,10 @@ final class ReadExecutor {
                               .setShardHealth(
                                   health.toBuilder()
                                       .setFull(budget.isFull())
+                                      .setRegistersFull(
+                                          context.capacity().areRegistersFull(state.getRegisters()))
+                                      .setOffsetsFull(
+                                          state.hasRecentOffsetRefusal(clock.getLatestMillis()))
                                       .addAllMembers(group.describeMembers())
                                       .setGeneration(state.getGeneration()))
                               .build()

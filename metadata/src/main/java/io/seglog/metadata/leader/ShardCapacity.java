@@ -1,6 +1,7 @@
 package io.seglog.metadata.leader;
 
 import io.seglog.metadata.MetadataSettings;
+import io.seglog.metadata.state.RegisterTable;
 import io.seglog.metadata.state.RequestHistory;
 import io.seglog.metadata.state.TopicTable;
 import io.seglog.protocol.message.RegisterLimits;
@@ -26,6 +27,9 @@ final class ShardCapacity {
 
   /** Registers may add this fraction of a shard's share. */
   private static final int REGISTER_SHARE_DIVISOR = 4;
+
+  /** Enough for a typical transactional id or user. */
+  private static final int NEW_REGISTER_BYTES = 1024;
 
   private final MemoryTree memory;
   private final long stateBytes;
@@ -136,6 +140,13 @@ final class ShardCapacity {
         .setExistingKeyBytes(isVoterAtLimit ? maxBytes : Math.min(2 * shareBytes, maxRegisterBytes))
         .setAccountBytes(maxBytes * principalPercent / 100)
         .build();
+  }
+
+  /** Ignores full voters, which the cluster's status names by themselves. */
+  boolean areRegistersFull(RegisterTable registers) {
+    return registers.getSizeBytes() + NEW_REGISTER_BYTES
+            > computeRegisterLimits(/* isVoterAtLimit= */ false).getNewKeyBytes()
+        && registers.getSizeBytes() > 0;
   }
 
   long computeMaxOffsetBytes() {

@@ -19,6 +19,12 @@ record VoterMemory(Membership membership, ShardGroup<?> group) {
     return hasLiveVoter(BrokerLoad::getAtShardStateLimit);
   }
 
+  /** Also true if only the sum of a voter's shards, logs and replicas is at its limit. */
+  boolean isAnyAtDurableStateLimit() {
+    return hasLiveVoter(load ->
+        load.getAtShardStateLimit() || (load.getRefusesSegments() && load.getMemoryExhausted()));
+  }
+
   /** Includes the voters that are down, which will load the histories with a snapshot. */
   long getMinHistoryLimitBytes() {
     return group.getShardInfo().getVoterIdsList().stream()

@@ -57,6 +57,9 @@ final class OffsetTable {
 
   private static final int ENDED_SHARE_DIVISOR = 8;
 
+  /** Covers several retries of a refused commit. */
+  private static final long REFUSAL_REPORT_MILLIS = 30_000;
+
   private static final TopicId MIN_TOPIC_ID = new TopicId(Long.MIN_VALUE, Long.MIN_VALUE);
 
   private static final Comparator<Key> KEY_ORDER =
@@ -88,6 +91,10 @@ final class OffsetTable {
   private long startBytes;
   private long encodingBytes;
   private long endedCount;
+
+  /** Only for the status. It is not in snapshots, and no command depends on it. */
+  private long refusalExpiryMillis;
+
   private boolean hasStartPositions;
 
   OffsetTable(ShardRecord record) {
@@ -560,7 +567,12 @@ final class OffsetTable {
   }
 
   /** A router would retry {@code OVERLOADED}, and so hold the session's other commits. */
-  private static Result<Reply> createCapacityFailure(CommandContext context) {
+  boolean hasRecentRefusal(long nowMillis) {
+    return nowMillis < refusalExpiryMillis;
+  }
+
+  private Result<Reply> createCapacityFailure(CommandContext context) {
+    refusalExpiryMillis = context.timeMillis() + REFUSAL_REPORT_MILLIS;
     return Result.ofFailure(
         ErrorCode.RANGE_UNAVAILABLE,
         "committed offsets would exceed %d bytes for the shard, which follows from metadata.shard.max.offset.bytes and metadata.state.bytes; delete unused groups, or raise those"

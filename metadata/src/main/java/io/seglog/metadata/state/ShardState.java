@@ -178,6 +178,10 @@ public final class ShardState {
     return offsets.getSizeBytes() + groupStates.getSizeBytes();
   }
 
+  public boolean hasRecentOffsetRefusal(long nowMillis) {
+    return offsets.hasRecentRefusal(nowMillis);
+  }
+
   /** Returns the part of {@link #getOffsetBytes} whose name hashes pass {@code filter}. */
   public long sumOffsetBytes(IntPredicate filter) {
     return offsets.sumSizeBytes(filter) + groupStates.sumSizeBytes(filter);

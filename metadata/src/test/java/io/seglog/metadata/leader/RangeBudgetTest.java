@@ -12,6 +12,7 @@ import io.seglog.metadata.MetadataSettings;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Seal;
@@ -22,10 +23,10 @@ import org.junit.jupiter.api.Test;
 
 /** One shard whose budget is about 19 KiB. */
 class RangeBudgetTest {
-  private final MetadataCluster cluster =
+  private MetadataCluster cluster =
       new MetadataCluster(
           1, 3, 1, Settings.DEFAULTS.withValue(MetadataSettings.STATE_BYTES, "16KiB"));
-  private final TopicId topicId = cluster.createTopic("t", 4);
+  private TopicId topicId = cluster.createTopic("t", 4);
 
   @Test
   void limitsProducersOfEachRangeAboveHalfOfTheBudget() {
@@ -58,6 +59,23 @@ class RangeBudgetTest {
 
     assertThat(getRange(0).getProducerState().size()).isZero();
     assertThat(sealWithProducerState(1, 8000).isSuccess()).isTrue();
+  }
+
+  @Test
+  void evictsIdleProducerStateWhileVoterRefusesSegmentsForMemory() {
+    cluster = new MetadataCluster(1, 3, 1, Settings.DEFAULTS);
+    topicId = cluster.createTopic("t", 1);
+    sealWithProducerState(0, 300_000);
+
+    cluster
+        .brokers
+        .getFirst()
+        .membership
+        .setLocalLoad(
+            BrokerLoad.newBuilder().setMemoryExhausted(true).setRefusesSegments(true).build());
+    cluster.runForSeconds(630);
+
+    assertThat(getRange(0).getProducerState().size()).isZero();
   }
 
   @Test

@@ -39,6 +39,8 @@ final class HealthReport {
   private final Set<Integer> awaitedVoterIds = new TreeSet<>();
   private final Set<Integer> degradedShardIds = new TreeSet<>();
   private final Set<Integer> fullShardIds = new TreeSet<>();
+  private final Set<Integer> fullRegisterShardIds = new TreeSet<>();
+  private final Set<Integer> fullOffsetShardIds = new TreeSet<>();
   private final Set<Integer> suspendedShardIds = new TreeSet<>();
   private final Set<Integer> overdueShardIds = new TreeSet<>();
   private final Set<Integer> lostShardIds = new TreeSet<>();
@@ -127,6 +129,12 @@ final class HealthReport {
     }
     if (shardHealth.getFull()) {
       fullShardIds.add(shard.getShardId());
+    }
+    if (shardHealth.getRegistersFull()) {
+      fullRegisterShardIds.add(shard.getShardId());
+    }
+    if (shardHealth.getOffsetsFull()) {
+      fullOffsetShardIds.add(shard.getShardId());
     }
     rangeProblems.addShard(shardHealth);
     criticalDomains.addAll(shardHealth.getCriticalDomainsList());
@@ -342,6 +350,21 @@ final class HealthReport {
               + formatIds(fullShardIds),
           "shorten retention, trim or delete topics, or raise the heap size or"
               + " metadata.state.bytes");
+    }
+    if (!fullRegisterShardIds.isEmpty()) {
+      addProblem(
+          true,
+          "shards whose registers are full, which refuse new transactional ids, users and rules: "
+              + formatIds(fullRegisterShardIds),
+          "shorten transaction.id.retention, or raise the heap size, metadata.state.bytes or"
+              + " metadata.shard.max.register.bytes");
+    }
+    if (!fullOffsetShardIds.isEmpty()) {
+      addProblem(
+          true,
+          "shards that refuse new committed offsets: " + formatIds(fullOffsetShardIds),
+          "delete unused groups, or raise the heap size, metadata.state.bytes or"
+              + " metadata.shard.max.offset.bytes");
     }
     if (!degradedShardIds.isEmpty()) {
       addProblem(

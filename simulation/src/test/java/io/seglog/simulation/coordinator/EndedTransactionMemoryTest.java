@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The memory that aborts and closed transactions take in replicas and shards. */
 final class EndedTransactionMemoryTest {
@@ -97,7 +98,8 @@ final class EndedTransactionMemoryTest {
   @Test
   void refusedSealDropsClosedTransactionsAfterMinimumRetention() {
     startCluster(Settings.DEFAULTS.withValue(MetadataSettings.STATE_BYTES, "64KiB"));
-    rollSegmentInFullShard();
+    fillShardWithProducerState();
+    startRoll();
     cluster.shards.runSeconds(Range.MIN_PRODUCER_RETENTION_SECONDS - 30);
 
     assertThat(appendPlainValue(probe))
@@ -110,10 +112,28 @@ final class EndedTransactionMemoryTest {
 
   @Test
   void fullShardAdmitsSealThatPrecedesMarker() {
+    commitBehindSealInFullShard(/* voterStatePercent= */ 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the seal waits for the eviction of producers, which the voter could not hold",
+      withExceptions = AssertionError.class)
+  void fullShardAdmitsSealThatPrecedesMarkerWhileVoterIsFull() {
+    commitBehindSealInFullShard(/* voterStatePercent= */ 90);
+  }
+
+  private void commitBehindSealInFullShard(int voterStatePercent) {
     startCluster(Settings.DEFAULTS.withValue(MetadataSettings.STATE_BYTES, "64KiB"));
     WireProducer producer = WireProducer.startProducer(cluster, "open", Protocol.VERSION_2);
     assertThat(producer.sendValue(TOPIC, "committed")).isEqualTo(Errors.NONE);
-    rollSegmentInFullShard();
+    fillShardWithProducerState();
+    SimulatedBroker voter = cluster.drawBroker();
+    long addedBytes =
+        voter.getSettings().getValue(BrokerSettings.STATE_BYTES) * voterStatePercent / 100;
+    voter.getMachine().getProcess().getMemory().addSource(MemoryKind.SHARD_STATE, () -> addedBytes);
+    cluster.shards.runSeconds(3);
+    startRoll();
     cluster.shards.runSeconds(2);
 
     assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
@@ -122,8 +142,8 @@ final class EndedTransactionMemoryTest {
     assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(4002);
   }
 
-  /** Starts a roll whose seal has more producer state than the shard has memory for. */
-  private void rollSegmentInFullShard() {
+  /** The next seal then has more producer state than the shard has memory for. */
+  private void fillShardWithProducerState() {
     RangeProbe filler =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> new RangeProbe(cluster, "filler-" + index, Map.of()))
@@ -133,6 +153,9 @@ final class EndedTransactionMemoryTest {
     commitTransactions(probe, 2000);
     commitTransactions(filler, 4000);
     filler.sealSegment(/* moves= */ false);
+  }
+
+  private void startRoll() {
     SimulatedBroker leader = probe.getLeader();
     DataLoop loop = probe.getLoop(leader);
 

@@ -76,12 +76,15 @@ final class FullRegistersTest {
         .map(response -> ProducerRequests.readError(response).exception())
         .allMatch(RetriableException.class::isInstance);
     assertThat(cluster.readRecord("id").map(TransactionalIdRecord::getAbortsCount)).contains(64);
+    assertThat(cluster.shards.listProblems()).anyMatch(text -> text.contains("registers are full"));
 
     restartWithLimit("1MiB");
 
     assertThat(producer.sendValue(TOPIC, "later")).isEqualTo(Errors.NONE);
     assertThat(producer.endTransaction(true)).isEqualTo(Errors.NONE);
     expected.add("later");
+    assertThat(cluster.shards.listProblems())
+        .noneMatch(text -> text.contains("registers are full"));
     assertThat(cluster.readCommittedValues(TOPIC)).isEqualTo(expected);
   }
 

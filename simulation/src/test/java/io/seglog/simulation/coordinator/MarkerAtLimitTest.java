@@ -24,6 +24,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions end in a range that a full disk, shard or broker refuses any further records. */
 final class MarkerAtLimitTest {
@@ -69,6 +70,18 @@ final class MarkerAtLimitTest {
     listBrokers().forEach(broker -> limitDisk(broker, 80));
     cluster.shards.runSeconds(5);
     limitDisk(probe.getLeader(), 40);
+    cluster.shards.runSeconds(5);
+
+    endTransactionsAtLimit(ErrorCode.DISK_FULL);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the last half of the reserve is kept for deletes and the cleaner",
+      withExceptions = AssertionError.class)
+  void endsTransactionsWhenAllBrokersHaveUsedUpTheirReserves() {
+    openTransactions(Settings.DEFAULTS);
+    listBrokers().forEach(broker -> limitDisk(broker, 40));
     cluster.shards.runSeconds(5);
 
     endTransactionsAtLimit(ErrorCode.DISK_FULL);

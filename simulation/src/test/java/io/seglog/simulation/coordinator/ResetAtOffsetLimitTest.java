@@ -39,6 +39,16 @@ class ResetAtOffsetLimitTest {
     assertThat(closeCount).isZero();
   }
 
+  @Test
+  void namesShardInStatusWhileItRefusesOffsets() {
+    sendReset("group");
+    assertThat(cluster.shards.listProblems()).anyMatch(text -> text.contains("committed offsets"));
+
+    cluster.shards.runSeconds(60);
+
+    assertThat(cluster.shards.listProblems()).isEmpty();
+  }
+
   /** Returns false if the broker closes the connection instead of answering. */
   private boolean sendReset(String group) {
     var partition = new OffsetCommitRequestPartition().setCommittedMetadata("m".repeat(200));

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seglog.client.admin.AdminCore;
 import io.seglog.metadata.hosting.HostingSettings;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ClusterHealth;
+import io.seglog.protocol.message.Problem;
 import io.seglog.protocol.message.RecoverShardResponse;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.config.Settings;
@@ -97,6 +99,11 @@ public final class RegisterCluster {
       result = simulator.awaitResult(callback -> admin.recoverShard(shardId, generation, callback));
       assertThat(simulator.getNanoTime()).as("after %s", result).isLessThan(deadlineNanos);
     } while (result.isFailure() || !result.getValue().hasGeneration());
+  }
+
+  public List<String> listProblems() {
+    Result<ClusterHealth> health = simulator.awaitResult(admin::getClusterHealth);
+    return health.getValue().getProblemsList().stream().map(Problem::getDescription).toList();
   }
 
   public void runSeconds(int seconds) {
