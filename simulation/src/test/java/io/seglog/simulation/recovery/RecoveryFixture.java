@@ -308,6 +308,14 @@ final class RecoveryFixture {
     return simulator.awaitResult(callback -> admin.manageBroker(request.build(), callback));
   }
 
+  /** Accepts the loss only if the refusal says that the disk held a last copy. */
+  void excludeDestroyedDisk(SimulatedBroker broker) {
+    Result<ManageBrokerResponse> result = declareLost(broker, false);
+    if (result.isFailure() && result.getFailure().getMessage().contains("last copy")) {
+      declareLost(broker, true);
+    }
+  }
+
   /** Runs each unclean seal that the status advises, until it reports nothing as unavailable. */
   void followAdviceUntilAvailable() {
     Pattern advice = Pattern.compile("seal-unclean (\\S+) --range (\\d+)");

@@ -76,7 +76,7 @@ class ShardBackupTest {
     assertThat(report.getSource()).startsWith("the backup of shard 0");
     assertThat(expected).hasSizeGreaterThan(readable.size() / 3);
     if (destroysDisks) {
-      voters.forEach(broker -> fixture.declareLost(broker, false));
+      voters.forEach(fixture::excludeDestroyedDisk);
       voters.forEach(SimulatedBroker::startIfStopped);
     }
     fixture.followAdviceUntilAvailable();

@@ -79,7 +79,7 @@ class ShardRecoveryFaultTest {
     if (loss == Loss.DISKS) {
       majority.stream()
           .filter(broker -> !broker.isReady())
-          .forEach(broker -> fixture.declareLost(broker, false));
+          .forEach(fixture::excludeDestroyedDisk);
     }
     fixture.followAdviceUntilHealthy();
     fixture.awaitAppends();
@@ -126,7 +126,7 @@ class ShardRecoveryFaultTest {
 
     fixture.recoverShard();
 
-    majority.forEach(broker -> fixture.declareLost(broker, false));
+    majority.forEach(fixture::excludeDestroyedDisk);
     majority.forEach(SimulatedBroker::startIfStopped);
     fixture.followAdviceUntilAvailable();
     fixture.verifyRecords(expected);
