@@ -10,7 +10,7 @@ Two leads, both reproduced in the simulator by a model-run check.
 
 **Fix:** Both use `UncleanRebuild.createSource`. Test: `InterruptedRecoveryTest.waitsForUnmountedVolumeThatHoldsUnlistedCopy`.
 
-**Limit:** After 400 s on the empty mount point, the seal succeeded. That is beyond `disk.replacement.delay`, after which the new directory may replace the old one.
+After 400 s on the empty mount point, the seal still succeeded: the new directory had replaced the old one, since no stalled segment named its broker. Any stalled segment now blocks that replacement. The test has the cases of 400 and 4,000 s.
 
 ## A bad sector that recovers
 
@@ -27,6 +27,4 @@ Two leads, both reproduced in the simulator by a model-run check.
 | **Discard the pass, and skip its files while that replica exists, unless garbage is urgent** | Costs one pass per damage and restart, and pins at most 32 files until the repair. |
 
 Tests: `UnreadableReplicaTest.keepsBatchWhoseBadSectorHasRecoveredBeforeUncleanSeal`, and `DataDamageTest.cleanerKeepsFileWithDamagedChunkUntilItsReplicaIsDeleted`.
-`cleanerReportsDamageInsteadOfCopyingIt` became `cleanerReportsDamageInsteadOfCopyingItIfSpaceIsLow`, with the same assertions, because only that case still omits a chunk.
-
-**Limits:** The chunk is still dropped if it is unreadable during the seal, during a pass that must free space, or while a lost index is rebuilt.
+That left three other ways to drop the chunk, which [a later fix](bad-sector-drops-last-copy.md) covers.

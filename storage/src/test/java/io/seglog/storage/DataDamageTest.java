@@ -5,13 +5,17 @@ import static io.seglog.storage.StoreFixture.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.runtime.disk.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Guards against this: damage to synced data is mistaken for a torn tail and truncated, or is
@@ -166,19 +170,103 @@ final class DataDamageTest {
   }
 
   @Test
-  void cleanerReportsDamageInsteadOfCopyingItIfSpaceIsLow() {
+  void cleanerKeepsOnlyFileWithDamagedChunkIfSpaceIsLow() throws IOException {
     fixture.appendRounds(200, 2, 500);
-    String path = fixture.listFiles(".log").getFirst();
-    damageFrame(2, FIRST_PAYLOAD_INDEX);
+    List<String> paths = fixture.listFiles(".log");
+    Repair repair = createTemporaryBadSector(paths.getFirst(), 2);
     fixture.disk.limitFreeBytes(StoreFixture.RESERVED_BYTES * 5 / 2);
 
-    fixture.simulator.runUntil(
-        () -> fixture.getSegment(0).isDamaged() && !fixture.listFiles(".log").contains(path),
-        TIMEOUT);
+    fixture.simulator.runFor(Duration.ofMinutes(2));
 
     assertDamaged(0, 200);
     assertThat(fixture.readBatches(fixture.getSegment(0), 3, 5, 10_000).isSuccess()).isTrue();
-    fixture.assertContents(1, 200);
+    assertThat(fixture.listFiles(".log")).doesNotContain(paths.get(1));
+    repair.restoreSector();
+    fixture.assertBatches(0, 200);
+    fixture.assertBatches(1, 200);
+  }
+
+  /** The other replica is deleted, so the bad sector holds the only live chunks of its file. */
+  @ParameterizedTest(name = "restartsBeforeRecovery={0}, restartsAfterRecovery={1}")
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void readsChunkWhoseSectorWasBadDuringIndexRebuild(
+      boolean restartsBeforeRecovery, boolean restartsAfterRecovery) throws IOException {
+    fixture.appendRounds(2, 1, 500);
+    fixture.appendRecord(1, 500);
+    fixture.appendRounds(100, 1, 3000);
+    fixture.closeStore();
+    String path = fixture.listFiles(".log").getFirst();
+    fixture.disk.deleteFile(fixture.listFiles(".index").getFirst());
+    Repair repair = createTemporaryBadSector(path, 2);
+
+    fixture.openStore();
+    assertDamaged(1, 1);
+    fixture.store.deleteSegment(fixture.getSegment(0));
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+    if (restartsBeforeRecovery) {
+      fixture.restartAfterPowerLoss();
+      fixture.simulator.runFor(Duration.ofMinutes(5));
+    }
+    assertThat(fixture.listFiles(".log")).contains(path);
+    repair.restoreSector();
+    if (restartsAfterRecovery) {
+      fixture.restartAfterPowerLoss();
+    }
+
+    fixture.assertBatches(1, 1);
+    fixture.store.deleteSegment(fixture.getSegment(1));
+    fixture.simulator.runUntil(() -> !fixture.listFiles(".log").contains(path), TIMEOUT);
+  }
+
+  @Test
+  void readsChunkWhoseSectorWasBadDuringIndexRebuildOfPackFile() throws IOException {
+    fixture.appendRounds(200, 2, 500);
+    fixture.simulator.runFor(Duration.ofMinutes(2));
+    String path = fixture.listFiles(".pack").getFirst();
+    Repair repair = createTemporaryBadSector(path, 1);
+    for (String indexPath : fixture.listFiles(".index")) {
+      fixture.disk.deleteFile(indexPath);
+    }
+
+    assertDamaged(0, 200);
+    fixture.store.deleteSegment(fixture.getSegment(1));
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+    repair.restoreSector();
+
+    fixture.assertBatches(0, 200);
+  }
+
+  @Test
+  void readsFrameWhoseSectorWasBadDuringReplay() throws IOException {
+    fixture.appendRounds(5, 1, 500);
+    fixture.machine.cutPower();
+    Repair repair = createTemporaryBadSector(fixture.listFiles(".log").getFirst(), 2);
+
+    fixture.openStore();
+    assertDamaged(0, 5);
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+    repair.restoreSector();
+
+    fixture.assertBatches(0, 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the unreadable header says which replicas the frame extended",
+      withExceptions = AssertionError.class)
+  void readsLastFrameOfReplicaWhoseSectorWasBadDuringReplay() throws IOException {
+    fixture.appendRounds(2, 1, 500);
+    fixture.appendRecord(0, 500);
+    fixture.awaitDurability();
+    fixture.appendRecord(1, 500);
+    fixture.awaitDurability();
+    fixture.closeStore();
+    Repair repair = createTemporaryBadSector(fixture.listFiles(".log").getFirst(), 2);
+
+    fixture.openStore();
+    repair.restoreSector();
+
+    assertThat(fixture.getSegment(0).getEndOffset()).isEqualTo(3);
   }
 
   @Test
@@ -270,6 +358,26 @@ final class DataDamageTest {
     fixture.disk.createBadSector(fixture.listFiles(suffix).getFirst(), 0);
 
     fixture.openStore().assertContents(0, 100);
+  }
+
+  private interface Repair {
+    void restoreSector() throws IOException;
+  }
+
+  private Repair createTemporaryBadSector(String path, int blockIndex) throws IOException {
+    long position = (long) blockIndex * BLOCK_SIZE_BYTES;
+    ByteBuffer block = ByteBuffer.allocate(BLOCK_SIZE_BYTES);
+    try (DiskFile file = fixture.disk.openFile(path)) {
+      file.read(block, position);
+    }
+    fixture.disk.createBadSector(path, position);
+    return () -> {
+      assertThat(fixture.disk.listFiles()).contains(path);
+      try (DiskFile file = fixture.disk.openFile(path)) {
+        file.write(block.flip(), position);
+        file.sync();
+      }
+    };
   }
 
   private void damageFrame(int frameIndex, int byteIndex) {

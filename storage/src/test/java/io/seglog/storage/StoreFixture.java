@@ -210,14 +210,20 @@ final class StoreFixture {
 
   /** Asserts that the segment holds exactly its first {@code recordCount} appended records. */
   void assertContents(int rangeIndex, long recordCount) {
+    int sizeBytes = assertBatches(rangeIndex, recordCount);
+    assertThat(getSegment(rangeIndex).getSizeBytes()).isEqualTo(sizeBytes);
+    assertThat(getSegment(rangeIndex).isDamaged()).isFalse();
+  }
+
+  /** As {@link #assertContents}, but permits a damage mark. Returns the size of the batches. */
+  int assertBatches(int rangeIndex, long recordCount) {
     StoredSegment segment = getSegment(rangeIndex);
     byte[] expected =
         concatenateBatches(
             appendedBatches.get(segment.getSegmentId()).headMap(recordCount).values());
     assertThat(segment.getEndOffset()).isEqualTo(recordCount);
     assertThat(readSegment(segment).getValue()).isEqualTo(expected);
-    assertThat(segment.getSizeBytes()).isEqualTo(expected.length);
-    assertThat(segment.isDamaged()).isFalse();
+    return expected.length;
   }
 
   List<String> listFiles(String extension) {

@@ -4,6 +4,7 @@ import static io.seglog.runtime.disk.Disk.BLOCK_SIZE_BYTES;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,12 +24,18 @@ public final class BadSectorMaskingFile implements DiskFile {
   private final DiskFile file;
   private final Disk disk;
   private final String path;
+  private final List<Long> maskedPositions = new ArrayList<>();
 
   /** Takes ownership of {@code file}, which is {@code path} in a directory of {@code disk}. */
   public BadSectorMaskingFile(DiskFile file, Disk disk, String path) {
     this.file = file;
     this.disk = disk;
     this.path = path;
+  }
+
+  /** Returns a position in each bad sector that a read has replaced with zeros. */
+  public List<Long> listMaskedPositions() {
+    return List.copyOf(maskedPositions);
   }
 
   @Override
@@ -108,6 +115,7 @@ public final class BadSectorMaskingFile implements DiskFile {
           if (!isDeviceReadable()) {
             throw e;
           }
+          maskedPositions.add(position);
           block.clear().put(new byte[block.limit()]);
           return;
         }

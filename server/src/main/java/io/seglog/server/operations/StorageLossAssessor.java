@@ -79,8 +79,8 @@ record StorageLossAssessor(
     } else if (health.getUnauditedBrokerIdsList().stream()
         .anyMatch(brokerId -> brokerId != storage.getBrokerId())) {
       respond.accept("restarted brokers have not yet reported which replicas they lack");
-    } else if (health.getCounts().getStalledCount() > 0
-        && health.getActiveCountsByBrokerOrDefault(storage.getBrokerId(), 0) > 0) {
+    } else if (health.getCounts().getStalledCount() > 0) {
+      // An interrupted recovery can leave the only copy on a broker that no segment lists.
       respond.accept("some active segments cannot be recovered");
     } else if (otherBrokersDown && health.getUnavailableShardIdsCount() > 0) {
       respond.accept("other brokers are down too, and some shards have no quorum");

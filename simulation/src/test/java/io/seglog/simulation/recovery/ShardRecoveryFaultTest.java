@@ -77,9 +77,7 @@ class ShardRecoveryFaultTest {
     fixture.simulator.getNetwork().healPartitions();
     majority.forEach(SimulatedBroker::startIfStopped);
     if (loss == Loss.DISKS) {
-      majority.stream()
-          .filter(broker -> !broker.isReady())
-          .forEach(fixture::excludeDestroyedDisk);
+      majority.stream().filter(broker -> !broker.isReady()).forEach(fixture::excludeDestroyedDisk);
     }
     fixture.followAdviceUntilHealthy();
     fixture.awaitAppends();

@@ -34,6 +34,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A native consumer catches up over segments whose replicas cannot all be read. */
 class UnreadableReplicaTest {
@@ -166,6 +167,19 @@ class UnreadableReplicaTest {
   @ParameterizedTest
   @ValueSource(ints = {5000, 3_600_000})
   void keepsBatchWhoseBadSectorHasRecoveredBeforeUncleanSeal(int segmentMillis) throws IOException {
+    requireAllRecordsAfterBadSector(segmentMillis, /* sealsBeforeRecovery= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the seal must decide each offset, and cannot tell whether a sector will recover",
+      withExceptions = AssertionError.class)
+  void keepsBatchWhoseBadSectorRecoversAfterUncleanSeal() throws IOException {
+    requireAllRecordsAfterBadSector(5000, /* sealsBeforeRecovery= */ true);
+  }
+
+  private void requireAllRecordsAfterBadSector(int segmentMillis, boolean sealsBeforeRecovery)
+      throws IOException {
     var fixture = new ClusterFixture(6, 1, settings -> settings);
     Map<String, String> config = Map.of("segment.ms", String.valueOf(segmentMillis));
     fixture.<TopicInfo>requireSuccess(
@@ -186,6 +200,9 @@ class UnreadableReplicaTest {
       fixture.startConsumer(TOPIC, ConsumerConfig.DEFAULT, readIds);
       fixture.runSeconds(60);
       assertThat(readIds).doesNotContainValue(10L);
+      if (sealsBeforeRecovery) {
+        fixture.<Empty>requireSuccess(callback -> fixture.admin.sealUncleanly(RANGE, callback));
+      }
       file.write(block.flip(), position);
     }
 

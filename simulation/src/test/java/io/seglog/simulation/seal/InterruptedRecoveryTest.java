@@ -81,7 +81,7 @@ class InterruptedRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 30})
+  @ValueSource(ints = {1, 30, 400, 4000})
   void waitsForUnmountedVolumeThatHoldsUnlistedCopy(int unmountedSeconds) {
     SimulatedBroker spare = interruptRecovery();
     Runnable mount = spare.unmountDisk();

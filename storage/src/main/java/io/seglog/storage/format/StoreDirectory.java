@@ -94,7 +94,8 @@ public record StoreDirectory(Disk disk, String path) {
     return listing;
   }
 
-  public DiskFile openDataFile(DataFileName name, Disk.OpenOption... options) throws IOException {
+  public BadSectorMaskingFile openDataFile(DataFileName name, Disk.OpenOption... options)
+      throws IOException {
     return openPath(getDataFilePath(name), options);
   }
 
@@ -115,7 +116,7 @@ public record StoreDirectory(Disk disk, String path) {
     disk.syncDirectory(path);
   }
 
-  DiskFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
+  BadSectorMaskingFile openPath(String filePath, Disk.OpenOption... options) throws IOException {
     return new BadSectorMaskingFile(disk.openFile(filePath, options), disk, filePath);
   }
 

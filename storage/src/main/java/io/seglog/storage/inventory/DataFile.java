@@ -52,6 +52,9 @@ public final class DataFile {
   /** Whether this process has built the index from the frames, omitting unreadable chunks. */
   public boolean hasRebuiltIndex;
 
+  /** Whether this process has indexed the file while a sector was unreadable. Workers set it. */
+  public volatile boolean mayHaveUnindexedChunks;
+
   /** The replicas of which the last pass over this file could not read every chunk. */
   public List<Replica> damagedReplicas = List.of();
 
@@ -129,6 +132,13 @@ public final class DataFile {
   public boolean hasMostlyLargeChunks(int endPosition) {
     return largeChunkBytes > 0
         && endPosition - largeChunkBytes <= endPosition / OTHER_BYTES_DIVISOR;
+  }
+
+  /** Such a chunk may be the last copy, and its sector may recover, so the file must stay. */
+  public boolean mayHaveUnreadableChunks() {
+    return mayHaveUnindexedChunks
+        || (!damagedReplicas.isEmpty()
+            && damagedReplicas.stream().anyMatch(replica -> !replica.deleted));
   }
 
   public boolean isRemoved() {

@@ -2,6 +2,7 @@ package io.seglog.storage.inventory;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.seglog.protocol.MalformedDataException;
+import io.seglog.runtime.disk.BadSectorMaskingFile;
 import io.seglog.runtime.disk.Disk;
 import io.seglog.runtime.disk.DiskFile;
 import io.seglog.storage.context.AlignedBuffer;
@@ -18,7 +19,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -36,8 +39,8 @@ public final class IndexFiles {
     T queryIndex(I index) throws IOException;
   }
 
-  /** The frames of a data file that have an intact header, and the size of the file. */
-  public record Contents(List<Frame> frames, int sizeBytes) {}
+  /** The frames of a data file that have an intact header, its size, and its bad sectors. */
+  public record Contents(List<Frame> frames, int sizeBytes, List<Long> badPositions) {}
 
   private final StoreDirectory directory;
   private final ByteBufAllocator allocator;
@@ -45,6 +48,12 @@ public final class IndexFiles {
 
   /** The data files whose rebuilt index is still a partial index file. */
   private final Set<Long> unpublishedNumbers = new ConcurrentSkipListSet<>();
+
+  /**
+   * The bad sectors of the data files whose index is provisional, because it may omit chunks that
+   * become readable again. Such an index stays a partial index file, so each start rebuilds it.
+   */
+  private final Map<Long, List<Long>> badPositionsByNumber = new ConcurrentSkipListMap<>();
 
   private volatile boolean defersPublication;
 
@@ -92,6 +101,48 @@ public final class IndexFiles {
     }
   }
 
+  /** As {@link #finishIndex}, for a file whose {@code badPositions} were unreadable. */
+  public void finishProvisionalIndex(DataFile file, List<Long> badPositions) throws IOException {
+    writeProvisionalIndex(file, file.getIndexBuilder(), file.sizeBytes, badPositions);
+    file.releaseIndexBuilder();
+  }
+
+  private void writeProvisionalIndex(
+      DataFile file, IndexBuilder builder, int dataBytes, List<Long> badPositions)
+      throws IOException {
+    file.mayHaveUnindexedChunks = true;
+    writePartialIndex(file, builder, dataBytes);
+    unpublishedNumbers.remove(file.name.number());
+    badPositionsByNumber.put(file.name.number(), badPositions);
+  }
+
+  /** Rebuilds a provisional index if one of its file's bad sectors has recovered. */
+  public synchronized void retryBadSectors(DataFile dataFile) throws IOException {
+    List<Long> badPositions = badPositionsByNumber.getOrDefault(dataFile.name.number(), List.of());
+    if (badPositions.isEmpty()) {
+      return;
+    }
+    try (var buffer = new AlignedBuffer(allocator);
+        BadSectorMaskingFile file = directory.openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
+      for (long position : badPositions) {
+        file.read(
+            buffer.reserveBytes(Disk.BLOCK_SIZE_BYTES).limit(Disk.BLOCK_SIZE_BYTES), position);
+      }
+      if (file.listMaskedPositions().size() == badPositions.size()) {
+        return;
+      }
+    }
+    metrics.rebuiltIndexes.increment();
+    buildIndex(dataFile);
+  }
+
+  /**
+   * Forgets the provisional index of a reclaimed file. Returns whether it had one. Never blocks.
+   */
+  public boolean removeProvisionalIndex(DataFile file) {
+    return badPositionsByNumber.remove(file.name.number()) != null;
+  }
+
   private void writeIndex(
       DataFile file, IndexBuilder builder, int dataBytes, Disk.OpenOption... options)
       throws IOException {
@@ -137,21 +188,28 @@ public final class IndexFiles {
   }
 
   public Contents readContents(DataFile dataFile, AlignedBuffer buffer) throws IOException {
-    try (DiskFile file = directory.openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
+    try (BadSectorMaskingFile file =
+        directory.openDataFile(dataFile.name, Disk.OpenOption.DIRECT)) {
       // The last write of a killed process can be readable without being durable.
       file.sync();
       ByteBuffer bytes = buffer.reserveBytes(Math.toIntExact(file.getSizeBytes()));
       int sizeBytes = bytes.hasRemaining() ? file.read(bytes, 0) : 0;
-      return new Contents(Frame.parseFrames(bytes.slice(0, sizeBytes), dataFile.tag), sizeBytes);
+      return new Contents(
+          Frame.parseFrames(bytes.slice(0, sizeBytes), dataFile.tag),
+          sizeBytes,
+          file.listMaskedPositions());
     } catch (NoSuchFileException e) {
-      return new Contents(List.of(), 0);
+      return new Contents(List.of(), 0, List.of());
     }
   }
 
   private <T> T runQuery(DataFile dataFile, OpenFiles openFiles, Query<IndexFile, T> query)
       throws IOException {
     long number = dataFile.name.number();
-    FileType type = unpublishedNumbers.contains(number) ? FileType.PARTIAL_INDEX : FileType.INDEX;
+    FileType type =
+        unpublishedNumbers.contains(number) || badPositionsByNumber.containsKey(number)
+            ? FileType.PARTIAL_INDEX
+            : FileType.INDEX;
     DiskFile file = openFiles.getFile(directory.getFilePath(number, type), /* direct= */ false);
     return query.queryIndex(new IndexFile(file, number));
   }
@@ -190,13 +248,21 @@ public final class IndexFiles {
       for (Frame frame : frames) {
         frame.chunks().stream().filter(Frame.Chunk::intact).forEach(builder::addChunk);
       }
+      long number = file.name.number();
+      file.hasRebuiltIndex = true;
+      // Other queries may still read the previous provisional index.
+      directory.deleteFile(number, FileType.PARTIAL_INDEX);
+      if (!contents.badPositions.isEmpty()) {
+        writeProvisionalIndex(file, builder, contents.sizeBytes, contents.badPositions);
+        return;
+      }
       writePartialIndex(file, builder, contents.sizeBytes);
       if (defersPublication) {
-        unpublishedNumbers.add(file.name.number());
+        unpublishedNumbers.add(number);
       } else {
-        publishIndex(file.name.number());
+        publishIndex(number);
       }
-      file.hasRebuiltIndex = true;
+      badPositionsByNumber.remove(number);
     }
   }
 

@@ -165,9 +165,15 @@ public final class Inventory {
 
   /** Returns whether a span ends in a log file whose number is at least {@code logNumber}. */
   public boolean hasSpanFrom(long logNumber) {
+    return hasSpanIn(logNumber, Long.MAX_VALUE);
+  }
+
+  /** Returns whether a span overlaps an inclusive interval of log file numbers. */
+  public boolean hasSpanIn(long firstLogNumber, long lastLogNumber) {
     return replicasByNumber.values().stream()
         .flatMap(replica -> replica.listSpans().stream())
-        .anyMatch(span -> span.lastLogNumber >= logNumber);
+        .anyMatch(
+            span -> span.lastLogNumber >= firstLogNumber && span.firstLogNumber <= lastLogNumber);
   }
 
   public int getChangedReplicaCount() {

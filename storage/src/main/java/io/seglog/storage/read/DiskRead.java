@@ -130,10 +130,10 @@ final class DiskRead {
 
   /** Blocks. */
   Outcome readBatches(OpenFiles openFiles) throws IOException {
-    for (Source source : sources) {
-      if (!isComplete() && nextOffset >= source.baseOffset) {
-        selectChunks(source, openFiles);
-      }
+    selectAllChunks(openFiles);
+    if (sizeBytes == 0 && retryBadSectors()) {
+      openFiles.close();
+      selectAllChunks(openFiles);
     }
     if (sizeBytes == 0) {
       return new Outcome(null, true, damageEndOffset);
@@ -226,6 +226,28 @@ final class DiskRead {
         && (nextOffset >= limitOffset
             || sizeBytes - skippedBytes >= maxBytes
             || chunkCount >= MAX_CHUNK_COUNT);
+  }
+
+  /** Returns whether the index of a file that may hold {@link #offset} has ever omitted chunks. */
+  private boolean retryBadSectors() throws IOException {
+    List<DataFile> files =
+        sources.stream()
+            .limit(1)
+            .flatMap(source -> source.files.stream())
+            .filter(file -> file.mayHaveUnindexedChunks)
+            .toList();
+    for (DataFile file : files) {
+      indexes.retryBadSectors(file);
+    }
+    return !files.isEmpty();
+  }
+
+  private void selectAllChunks(OpenFiles openFiles) throws IOException {
+    for (Source source : sources) {
+      if (!isComplete() && nextOffset >= source.baseOffset) {
+        selectChunks(source, openFiles);
+      }
+    }
   }
 
   private void selectChunks(Source source, OpenFiles openFiles) throws IOException {

@@ -26,6 +26,10 @@ final class LogReplay {
   private final Set<Replica> suspectReplicas = new LinkedHashSet<>();
 
   private @Nullable LocatedFrame lastFrame;
+  private @Nullable LocatedFrame lastAppliedFrame;
+
+  /** The first file that may hold the most recently lost frames. */
+  private @Nullable DataFile gapFile;
 
   LogReplay(Inventory inventory, StoreMetrics metrics) {
     this.inventory = inventory;
@@ -51,6 +55,14 @@ final class LogReplay {
         || (header.firstRepeatedSequence() <= nextSequence && nextSequence < header.sequence());
   }
 
+  /** Returns whether an applied frame proves that {@code position} of {@code file} was synced. */
+  boolean isSynced(DataFile file, long position) {
+    return lastAppliedFrame != null
+        && (file.name.number() < lastAppliedFrame.file.name.number()
+            || (file.equals(lastAppliedFrame.file)
+                && position < lastAppliedFrame.frame.endPosition()));
+  }
+
   void finishReplay() {
     if (lastFrame != null) {
       if (lastFrame.frame.isIntact()) {
@@ -69,6 +81,7 @@ final class LogReplay {
           "the synced frames with sequences [%d, %d) are unreadable, in or before log fileNumber=%d"
               .formatted(inventory.nextFrameSequence, nextFrame.sequence(), file.name.number()));
     }
+    gapFile = lastFrame == null ? file : lastFrame.file;
     metrics.lostFrames.add(nextFrame.sequence() - inventory.nextFrameSequence);
     nextFrame.repeatedEvents().forEach(this::applyEvent);
     for (Replica replica : inventory.listReplicas()) {
@@ -81,7 +94,7 @@ final class LogReplay {
 
   private void applyFrame(DataFile file, Frame frame) {
     inventory.nextFrameSequence = frame.header().sequence() + 1;
-
+    lastAppliedFrame = new LocatedFrame(file, frame);
     frame.header().events().forEach(this::applyEvent);
     for (Frame.Chunk chunk : frame.chunks()) {
       Replica replica = inventory.findReplica(chunk.segmentNumber());
@@ -105,6 +118,10 @@ final class LogReplay {
     suspectReplicas.remove(replica);
     replica.damaged |= !chunk.intact() || chunk.baseOffset() != replica.endOffset;
     long baseOffset = chunk.intact() ? chunk.baseOffset() : replica.endOffset;
+    if (baseOffset > replica.endOffset && gapFile != null) {
+      // A read finds the lost frames through this span if their sectors recover.
+      inventory.recordAppend(replica, gapFile, replica.endOffset, baseOffset, 0, -1);
+    }
     inventory.recordAppend(
         replica,
         file,

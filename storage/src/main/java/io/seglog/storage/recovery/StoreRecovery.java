@@ -283,14 +283,27 @@ public final class StoreRecovery {
 
   private void replayLog(List<DataFile> files) throws IOException {
     var replay = new LogReplay(inventory, context.metrics());
+    Map<DataFile, List<Long>> badPositionsByFile = new HashMap<>();
     try (AlignedBuffer buffer = context.createBuffer()) {
       for (int index = 0; index < files.size(); index++) {
-        replayFirstFile(files.subList(index, files.size()), replay, buffer);
+        IndexFiles.Contents contents =
+            inventory.files.indexes.readContents(files.get(index), buffer);
+        // A rebuild would also omit the intact chunks of a damaged last frame.
+        if (contents.frames().isEmpty() || contents.frames().getLast().isIntact()) {
+          badPositionsByFile.put(files.get(index), contents.badPositions());
+        }
+        replayFirstFile(files.subList(index, files.size()), replay, contents);
       }
       replay.finishReplay();
       for (DataFile file : files) {
         file.usage = DataFile.Usage.fromExtents(file.getIndexBuilder().listExtents(_ -> true));
-        inventory.files.indexes.finishIndex(file);
+        List<Long> badPositions = badPositionsByFile.getOrDefault(file, List.of());
+        // A rebuild must not restore a frame that was discarded as torn.
+        if (!badPositions.isEmpty() && replay.isSynced(file, badPositions.getLast())) {
+          inventory.files.indexes.finishProvisionalIndex(file, badPositions);
+        } else {
+          inventory.files.indexes.finishIndex(file);
+        }
         inventory.files.markChanged(file);
       }
     } finally {
@@ -298,10 +311,9 @@ public final class StoreRecovery {
     }
   }
 
-  private void replayFirstFile(List<DataFile> files, LogReplay replay, AlignedBuffer buffer)
+  private void replayFirstFile(List<DataFile> files, LogReplay replay, IndexFiles.Contents contents)
       throws IOException {
     DataFile file = files.getFirst();
-    IndexFiles.Contents contents = inventory.files.indexes.readContents(file, buffer);
     file.sizeBytes = contents.sizeBytes();
     // A page that is newer than the root can describe the complete file, of which this is a part.
     file.bulk = false;

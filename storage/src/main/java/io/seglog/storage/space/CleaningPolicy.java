@@ -152,16 +152,8 @@ public final class CleaningPolicy {
     return cache.isCached(file.firstCacheAddress);
   }
 
-  /** A chunk that is unreadable now may be the last copy, and its sector may recover. */
-  boolean retainsDamagedChunks() {
-    return !space.isGarbageUrgent();
-  }
-
-  private boolean isCleanable(DataFile file) {
-    return file.checkpointed
-        && (file.damagedReplicas.isEmpty()
-            || !retainsDamagedChunks()
-            || file.damagedReplicas.stream().allMatch(replica -> replica.deleted));
+  private static boolean isCleanable(DataFile file) {
+    return file.checkpointed && !file.mayHaveUnreadableChunks();
   }
 
   /** With little space, a large incomplete pack file would change the store's health. */

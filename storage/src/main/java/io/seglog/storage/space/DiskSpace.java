@@ -149,9 +149,13 @@ public final class DiskSpace {
   private void reclaimFile(DataFile file) {
     file.releaseIndexBuilder();
     context.metrics().reclaimedFiles.increment();
+    if (files.indexes.removeProvisionalIndex(file)) {
+      deleteFile(file.name.number(), FileType.PARTIAL_INDEX);
+    }
     if (!isLow()
         && file.name.isLog()
         && file.holeBytes == 0
+        && !file.mayHaveUnindexedChunks
         && file.name.number() >= files.firstRecyclableNumber
         && file.sizeBytes >= context.limits().fileBytes()) {
       worker.submitQuery(() -> convertToSpareFile(file), files.spareFiles::addFile, log::failLog);

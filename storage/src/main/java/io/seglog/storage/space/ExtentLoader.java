@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,7 @@ final class ExtentLoader implements SortSource {
   private static final int READ_STEP_BYTES = 1 << 20;
 
   /** The segments that had unreadable chunks. Such a chunk is loaded with the base offset -1. */
-  final Set<Long> damagedSegmentNumbers = new LinkedHashSet<>();
+  final Map<DataFile, Set<Long>> damagedSegmentsByFile = new LinkedHashMap<>();
 
   private final StoreContext context;
   private final IndexFiles indexes;
@@ -39,6 +40,7 @@ final class ExtentLoader implements SortSource {
   private final ByteBuf batchesView;
   private final BatchView batch = new BatchView();
   private @Nullable ChunkReader reader;
+  private @Nullable DataFile currentFile;
 
   /** Assigns consecutive addresses in {@code sortBuffer} to {@code extents}. */
   ExtentLoader(
@@ -67,6 +69,7 @@ final class ExtentLoader implements SortSource {
   void runStep() throws IOException {
     if (reader == null) {
       Map.Entry<DataFile, List<SourceExtent>> next = unreadExtents.pollFirstEntry();
+      currentFile = next.getKey();
       reader =
           indexes.queryIndexFile(
               next.getKey(), index -> createReader(next.getKey(), next.getValue(), index));
@@ -109,7 +112,9 @@ final class ExtentLoader implements SortSource {
   }
 
   private void omitChunk(long segmentNumber, int destinationIndex, int payloadBytes) {
-    damagedSegmentNumbers.add(segmentNumber);
+    damagedSegmentsByFile
+        .computeIfAbsent(Objects.requireNonNull(currentFile), _ -> new LinkedHashSet<>())
+        .add(segmentNumber);
     batches
         .putLong(destinationIndex, -1)
         .putInt(destinationIndex + Long.BYTES, payloadBytes - BatchView.PREFIX_SIZE_BYTES);

@@ -77,9 +77,9 @@ final class PackWriter {
     extentWriter = new ExtentWriter(source, extents, context.metrics());
   }
 
-  /** Returns the segments that had unreadable chunks, which the pack file omits. */
-  Set<Long> getDamagedSegmentNumbers() {
-    return loader == null ? Set.of() : loader.damagedSegmentNumbers;
+  /** Returns the segments with unreadable chunks in {@code source}, which the pack file omits. */
+  Set<Long> getDamagedSegmentNumbers(DataFile source) {
+    return loader == null ? Set.of() : loader.damagedSegmentsByFile.getOrDefault(source, Set.of());
   }
 
   /**

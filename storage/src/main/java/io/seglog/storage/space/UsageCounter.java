@@ -105,7 +105,8 @@ public final class UsageCounter {
         () ->
             DataFile.Usage.fromExtents(
                 inventory.files.indexes.queryIndex(file, inventory::listLiveExtents)),
-        usage -> {
+        indexedUsage -> {
+          DataFile.Usage usage = addUnindexedChunks(file, indexedUsage);
           file.uncountedDeletedBytes -= countedBytes;
           file.hasUnpunchedGarbage |= file.isFinal() && usage.sizeBytes() < file.usage.sizeBytes();
           file.usage = usage;
@@ -119,6 +120,15 @@ public final class UsageCounter {
           errorHandler.accept(error);
           finishFile();
         });
+  }
+
+  /** Keeps a file whose index omits chunks for as long as a replica may have one of them. */
+  private DataFile.Usage addUnindexedChunks(DataFile file, DataFile.Usage usage) {
+    return usage.extentCount() == 0
+            && file.mayHaveUnindexedChunks
+            && inventory.hasSpanIn(file.name.firstLogNumber(), file.name.lastLogNumber())
+        ? new DataFile.Usage(1, file.sizeBytes)
+        : usage;
   }
 
   private void finishFile() {
