@@ -272,6 +272,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   public void setAcceptNanos(long newAcceptNanos) {
     acceptNanos = newAcceptNanos;
+    sendTimeBound.recordAccept(newAcceptNanos);
   }
 
   /** Returns when the first request arrived. */

@@ -72,6 +72,11 @@ public final class SendTimeBound {
     };
   }
 
+  /** A connection starts only with its first request, which may itself be a late change. */
+  void recordAccept(long acceptNanos) {
+    notBeforeNanos = Math.min(notBeforeNanos, acceptNanos);
+  }
+
   long getNotBeforeNanos() {
     return notBeforeNanos;
   }

@@ -61,6 +61,7 @@ final class EpochGuard {
   private record ComparisonKey(Key producer, long oldestOffset, long newestOffset) {}
 
   private final RangeServices loop;
+  private final long startNanos;
   private final Set<Key> runningComparisons = new HashSet<>();
   private final LongAdder comparisonCount;
 
@@ -69,6 +70,7 @@ final class EpochGuard {
 
   EpochGuard(RangeServices loop) {
     this.loop = loop;
+    startNanos = loop.context().environment().clock().getNanoTime();
     lateComparisons =
         new LruCache<>(
             loop.context().environment(),
@@ -96,6 +98,17 @@ final class EpochGuard {
     var append =
         new GuardedAppend(new Key(rangeId, batch.getProducerId()), checked, completed, listener);
     loop.leaders().appendBatch(rangeId, batch, checked, append, tag);
+  }
+
+  /**
+   * Release 0.1 let batches overtake. Its state has no timestamp, unless the recovery after the
+   * upgrade has scanned its batches. An upgrade restarts every broker, so it precedes this object.
+   */
+  private boolean mayBeFromFirstRelease(RetainedBatches retained) {
+    long ageNanos = loop.context().environment().clock().getNanoTime() - startNanos;
+    return !retained.hasMaxTimestamp()
+        || (loop.context().rpc().getInitialization().isFromFirstRelease()
+            && ageNanos < TimeUnit.SECONDS.toNanos(Range.MIN_PRODUCER_RETENTION_SECONDS));
   }
 
   private final class GuardedAppend extends ComparingListener {
@@ -194,8 +207,7 @@ final class EpochGuard {
           switch (outcome) {
             case COPY -> true;
             case NO_COPY -> false;
-            // State without a timestamp may be from release 0.1, which let batches overtake.
-            case OLDER_THAN_RETAINED -> isUnanswered && isRecent && !retained.hasMaxTimestamp();
+            case OLDER_THAN_RETAINED -> isUnanswered && isRecent && mayBeFromFirstRelease(retained);
             case RECORDS_REMOVED -> isUnanswered;
           };
       if (possibleDuplicate) {

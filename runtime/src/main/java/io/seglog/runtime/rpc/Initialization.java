@@ -73,6 +73,11 @@ public final class Initialization {
     return id;
   }
 
+  /** Returns whether release 0.1 initialized the cluster. */
+  public boolean isFromFirstRelease() {
+    return needsPlanHash(id);
+  }
+
   public long getPlanHash() {
     return planHash;
   }

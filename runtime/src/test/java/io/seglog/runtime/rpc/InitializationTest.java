@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InitializationTest {
   @ParameterizedTest(name = "{0}")
@@ -63,6 +64,22 @@ class InitializationTest {
                 peerId, peerPlanHash, BrokerIdentity.getDefaultInstance()))
         .as(description)
         .isEqualTo(expectedForeign);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its directory does not say which of the two known clusters is its own",
+      withExceptions = AssertionError.class)
+  void refusesKnownBrokerOfOtherClusterWithoutLocalPlan() {
+    var initialization =
+        new Initialization(Initialization.UNVERSIONED, /* planHash= */ 0, _ -> {}, new Metrics());
+    initialization.setKnownStorages(_ -> true);
+    BrokerIdentity peer = BrokerIdentity.getDefaultInstance();
+
+    boolean refusesFirstCluster = initialization.isForeignBroker(-5, 8, peer);
+    boolean refusesSecondCluster = initialization.isForeignBroker(-6, 9, peer);
+
+    assertThat(refusesFirstCluster).isNotEqualTo(refusesSecondCluster);
   }
 
   @Test

@@ -140,6 +140,23 @@ class LateChangeInvariantTest extends TopicChangeTestBase {
     assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess);
   }
 
+  /** Further connections of KafkaJS and kafka-python begin without ApiVersions. */
+  @Test
+  void refusesCopyThatIsFirstRequestOfItsConnection() {
+    var lateClient =
+        new SimulatedKafkaClient(
+            fixture.cluster,
+            fixture.client.getEnvironment(),
+            fixture.cluster.getBrokers().getFirst());
+    fixture.runSeconds(2);
+    repeatDeleteAndRecreate(KAFKAJS);
+
+    lateClient.sendRequest(buildDelete(TOPIC), 5);
+    fixture.runSeconds(5);
+
+    assertThat(lookUpTopic(TOPIC)).matches(Result::isSuccess);
+  }
+
   @Test
   void refusesCopiesOnSeveralConnections() {
     List<SimulatedKafkaClient> lateClients =

@@ -37,9 +37,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A native change whose call has timed out takes no effect later, wherever it has waited. */
 class LateNativeChangeTest {
@@ -242,6 +244,18 @@ class LateNativeChangeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsChangeThatFollowsShortLastAttempt(boolean isEarlierClient) {
+    requireOrderAfterPause(isEarlierClient, Duration.ofMillis(400));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a client before 0.4 does not say when its call ends",
+      withExceptions = AssertionError.class)
+  void keepsChangeThatFollowsShortLastAttemptWithinLease() {
+    requireOrderAfterPause(/* isEarlierClient= */ true, Duration.ofMillis(150));
+  }
+
+  private void requireOrderAfterPause(boolean isEarlierClient, Duration pause) {
     fixture.simulator.getNetwork().setLatency(LATENCY, LATENCY);
     TopicInfo topic = fixture.createTopic("new");
     SimulatedBroker broker = findShardFollower();
@@ -255,7 +269,7 @@ class LateNativeChangeTest {
     submitAlter(client, topic, 1000, _ -> submitAlter(otherClient, topic, -1, results::add));
     fixture.simulator.runFor(LATENCY.multipliedBy(4).plus(LATENCY.dividedBy(2)));
     ClusterFixture.setPaused(List.of(broker), true);
-    fixture.simulator.runFor(Duration.ofMillis(400));
+    fixture.simulator.runFor(pause);
     ClusterFixture.setPaused(List.of(broker), false);
     fixture.runSeconds(3);
 
