@@ -11,7 +11,7 @@ import java.util.function.UnaryOperator;
 final class EarlierDirectories {
   private EarlierDirectories() {}
 
-  /** Kills the broker, and writes its identity with version 1. */
+  /** Kills the broker, writes its identity with version 1, and deletes its volumes' markers. */
   static void downgradeIdentity(
       SimulatedBroker broker, UnaryOperator<StorageIdentity.Builder> change) {
     broker.getMachine().killProcess();
@@ -22,6 +22,12 @@ final class EarlierDirectories {
               new MirroredFile(disk, "identity", 3).readAndRepairPayload(1).orElseThrow());
       new MirroredFile(disk, "identity", 1)
           .writePayload(change.apply(identity.toBuilder()).build().toByteArray());
+      for (String path : disk.listFiles()) {
+        if (path.contains("/owner-")) {
+          disk.deleteFile(path);
+          disk.syncDirectory(path.substring(0, path.lastIndexOf('/')));
+        }
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
