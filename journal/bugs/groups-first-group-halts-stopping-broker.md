@@ -1,6 +1,6 @@
 # A stopping broker halted when it received its first group
 
-**Status:** fixed, unless the broker was draining before the signal, or the group arrives before its state is `STOPPING`.
+**Status:** fixed.
 
 **Found by:** the model-run check of the group fixes.
 
@@ -9,8 +9,8 @@
 **Cause:** If all brokers are stopping, the rendezvous order reverses, so groups move. A broker with less than 512 MiB of heap loads Kafka's group library only for its first group.
 That adds a shutdown hook, which throws `IllegalStateException: Shutdown in progress`.
 
-**Fix:** A stopping broker that has never had a group answers `NOT_COORDINATOR`.
+**Fix:** `StateMachineFactory` tells the library to add no hook. The hook only unregisters MBeans, and a broker halts anyway.
 
-**Cost:** The group's holder then waits 5 s for a handover before it exits.
+**Failed attempt:** In 0.4, a broker in the state `STOPPING` refused its first group. That missed a broker that was draining, and a group that arrived between the signal and that state. It also made the group's holder wait 5 s.
 
-**Test:** `StoppingCoordinatorTest` failed without the fix. It checks the refusal, because the simulator's JVM does not shut down.
+**Test:** `LateLibraryLoadTest` loads the library in the shutdown hook of a new JVM, and failed without the fix. It replaces `StoppingCoordinatorTest`, which checked the removed refusal.

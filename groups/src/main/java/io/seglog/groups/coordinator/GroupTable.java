@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.groups.statemachine.StateMachineFactory;
 import io.seglog.groups.store.StoredGroup;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupHeader;
@@ -167,17 +166,9 @@ final class GroupTable {
     return resumption;
   }
 
-  /** Loading the library adds a shutdown hook, which throws once the JVM is shutting down. */
-  private Result<Empty> checkLibrary() {
-    return factory == null
-            && context.locator().membership().getLocalMember().state() == BrokerState.STOPPING
-        ? Result.ofFailure(ErrorCode.NOT_COORDINATOR, "the broker is stopping")
-        : Result.DONE;
-  }
-
   private Result<Empty> checkCapacity() {
     return context.memory().hasCapacity(HostedGroup.BASE_SIZE_BYTES)
-        ? checkLibrary()
+        ? Result.DONE
         : Result.ofFailure(CoordinatorContext.MEMORY_EXHAUSTED);
   }
 
@@ -236,10 +227,6 @@ final class GroupTable {
   }
 
   private void restoreGroup(String name, StoredGroup stored, List<Record> encodedRecords) {
-    if (checkLibrary().isFailure()) {
-      completeLoad(name, checkLibrary());
-      return;
-    }
     var records = new GroupRecords();
     Optional<GroupRecords.Content> content = records.decodeRecords(encodedRecords);
     HostedGroup group =

@@ -23,6 +23,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.AbstractConfig;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.Exit;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
@@ -41,6 +42,12 @@ public final class StateMachineFactory {
   private static final int HEARTBEAT_INTERVAL_MILLIS = 1000;
 
   private static final int PATTERN_REFRESH_INTERVAL_MILLIS = 30_000;
+
+  static {
+    // The library's hook only unregisters MBeans. Adding it would throw in a graceful stop, during
+    // which a small broker may load the library for its first group.
+    Exit.setShutdownHookAdder((_, _) -> {});
+  }
 
   /** Monotonic, and far from 0, which the library reads as "never". */
   private record MonotonicTime(Clock clock, long originNanos) implements Time {
