@@ -8,6 +8,7 @@ import io.seglog.replication.AppendListener;
 import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.peer.Ticker;
+import io.seglog.runtime.loop.SharedCallbacks;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
@@ -78,7 +79,7 @@ final class WaitQueue {
     ByteBuf bytes = context.getLoop().environment().allocator().buffer(sizeBytes);
     batch.copyBytesTo(bytes);
     startWaiting();
-    var append = new QueuedAppend(bytes, options, listener, tag);
+    var append = new QueuedAppend(bytes, options, GuardedListener.guardListener(listener), tag);
     if (options.verdict() == null) {
       appends.addLast(append);
     } else {
@@ -111,7 +112,7 @@ final class WaitQueue {
 
   void completeLoads(Result<LeaderRange> result) {
     for (int count = loadCallbacks.size(); count > 0 && !loadCallbacks.isEmpty(); count--) {
-      loadCallbacks.remove().accept(result);
+      SharedCallbacks.completeCaller(loadCallbacks.remove(), result);
     }
   }
 

@@ -6,6 +6,7 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.replication.ReadableRange;
 import io.seglog.replication.TrafficCounter;
 import io.seglog.replication.producer.TransactionTable;
+import io.seglog.runtime.loop.SharedCallbacks;
 import io.seglog.storage.StoredSegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,13 +70,13 @@ public abstract class ObservedRange extends TrafficCounter implements ReadableRa
     commitOffset = newCommitOffset;
     // Backwards, so that a listener may remove itself.
     for (int i = listeners.size() - 1; i >= 0; i--) {
-      listeners.get(i).onCommit();
+      SharedCallbacks.completeCaller(Listener::onCommit, listeners.get(i));
     }
   }
 
   protected void publishEnd(Failure cause) {
     while (!listeners.isEmpty()) {
-      listeners.removeLast().onRangeEnd(cause);
+      SharedCallbacks.completeCaller(listeners.removeLast()::onRangeEnd, cause);
     }
   }
 

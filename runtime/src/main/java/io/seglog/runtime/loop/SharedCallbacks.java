@@ -18,7 +18,12 @@ public final class SharedCallbacks {
     try {
       callback.accept(value);
     } catch (RuntimeException e) {
-      LOG.error("a request failed with an unexpected exception in its callback", e);
+      logException(e);
     }
+  }
+
+  /** For a caller that catches the exception itself, to avoid the allocation of a callback. */
+  public static void logException(RuntimeException exception) {
+    LOG.error("a request failed with an unexpected exception in its callback", exception);
   }
 }
