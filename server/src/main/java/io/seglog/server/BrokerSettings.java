@@ -91,7 +91,7 @@ public final class BrokerSettings {
           1,
           Integer.MAX_VALUE,
           "Client connections of both protocols. The default is lowered to fit the heap and three"
-              + " quarters of the file descriptor limit.");
+              + " quarters of the file descriptor limit, and to leave the broker 640 descriptors.");
   public static final Setting<Long> REQUEST_MEMORY_BYTES =
       Setting.ofBytes(
           "request.memory.bytes",

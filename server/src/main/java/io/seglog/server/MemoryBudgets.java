@@ -36,6 +36,9 @@ final class MemoryBudgets {
 
   private static final int MIN_CACHE_LOOP_COUNT = 4;
 
+  /** For jars, event loops, data files, HTTP clients and the connections of other brokers. */
+  private static final int OWN_DESCRIPTOR_COUNT = 640;
+
   private static final List<Budget> BUDGETS =
       List.of(
           // Direct memory, whose limit equals that of the heap. Connections take another quarter.
@@ -98,11 +101,19 @@ final class MemoryBudgets {
         limitDefault(
             result,
             BrokerSettings.MAX_CONNECTIONS,
-            Math.min(maxHeapBytes / 4 / connectionSizeBytes, maxDescriptorCount / 4 * 3));
+            Math.min(
+                maxHeapBytes / 4 / connectionSizeBytes, computeMaxClientCount(maxDescriptorCount)));
     return limitDefault(
         result,
         BrokerSettings.MAX_SUBSCRIPTIONS,
         maxHeapBytes / 8 / HeapEstimates.SUBSCRIPTION_BYTES);
+  }
+
+  /** Connections that have not identified themselves may add an eighth to the result. */
+  private static long computeMaxClientCount(long maxDescriptorCount) {
+    long freeCount =
+        maxDescriptorCount - Math.min(OWN_DESCRIPTOR_COUNT, maxDescriptorCount / 8 * 7);
+    return Math.min(maxDescriptorCount / 4 * 3, freeCount / 9 * 8);
   }
 
   private static Settings limitDefault(

@@ -77,6 +77,16 @@ class MemoryBudgetsTest {
   }
 
   @Test
+  void leavesDescriptorsForBrokerAtLowLimit() {
+    int clientCount =
+        MemoryBudgets.applyDefaults(Settings.DEFAULTS, HEAP_BYTES, 1024)
+            .getValue(BrokerSettings.MAX_CONNECTIONS);
+
+    // Connections that have not identified themselves may add an eighth.
+    assertThat(1024 - clientCount - clientCount / 8).isBetween(600, 700);
+  }
+
+  @Test
   void usesTheDataLoopCountWithWhichTheDirectoryWasFormatted(@TempDir Path directory)
       throws IOException {
     try (var disk = new FileSystemDisk(directory)) {
