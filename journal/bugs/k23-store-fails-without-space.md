@@ -18,6 +18,8 @@ A frame or the index of a pack file is no longer repeated (`FAIL_IF_FULL`). The 
 This was found by reading, and not run on a full file system.
 
 **Failed attempts:** None. A retry inside the store would pass `ForeignDiskUseTest`, but contradicts `DiskFaultTest.keepsDurableBatchesWhenAnotherProgramFillsDisk`.
+Repeating a directory's fsync was rejected on paper. A second call that succeeds has either written the entry, or found its block marked as clean by the failure, and a broker cannot tell which. In the second case
+it would acknowledge records in a log file that a power loss removes. A repeated rename or link of the same file changes no entry, so it does not dirty that block again.
 
 **Cost:** A heap copy of each write that is not synced by itself, which excludes log and pack files, and an fsync per 8 MiB of a larger file.
 

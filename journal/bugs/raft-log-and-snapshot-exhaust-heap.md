@@ -1,6 +1,6 @@
 # A full shard's Raft log and next snapshot exhaust a small heap
 
-**Status:** partly fixed. Open for a leader that compacts during a snapshot transfer.
+**Status:** fixed in a unit test; the last step was not run with a real heap.
 
 **Found by:** the model-run check of the core.
 
@@ -35,9 +35,17 @@ Each step removed the cause that the previous heap dump showed.
 | 0.3 | 1 of 1: two brokers, before any pause | A character counted 2 bytes, and took 2 in the state and 3 in its snapshot. |
 | The limit counts twice the UTF-8 size, from command version 5 | 2 of 2, after a pause | A follower held 10 received chunks of exactly 1 MiB, each in two regions of G1. |
 | Chunks are 64 bytes smaller | 1 of 3 | A follower encoded its own snapshot while it received the leader's. |
-| It accepts no chunk while it encodes | 1 of 6 | The leader encoded a snapshot while it still sent the previous one. This remains; see the cost above. |
+| It accepts no chunk while it encodes | 1 of 6 | The leader encoded a snapshot while it still sent the previous one. See the next section. |
 
 The added size counts only in the admission. In the shard's estimate, it would have pushed a broker that 0.3 had filled over its limit for segments.
 `OffsetTableTest.countsMetadataByItsEncodedSizeFromVersion5`, `ShardSnapshotsTest.restoresStateThatSpansSeveralChunks` and `LogReplicationTest.receivesNoSnapshotWhileItEncodesItsOwn` cover the three steps.
 
 In these 11 runs of 0.4, every offset reset was answered, the slowest after 19 s. The unanswered reset was thus not reproduced, and its cause is still unknown.
+
+## Compaction during a transfer
+
+With low memory, a leader no longer encodes a snapshot while a transfer holds chunks of another. Its log may exceed the threshold by what the transfer has released. Beyond that, the transfer drops its chunks, and continues with those of the compaction.
+A stalled follower thus costs 1.2 snapshots instead of 2.2, and a transfer still ends if its link is faster than the writes. The earlier attempt postponed the compaction without that bound, and did not drop the transfer.
+`LogReplicationTest.compactsBesideNoSnapshotTransferWhileMemoryIsLow` failed without the change.
+
+Two snapshots can still share the heap if a transfer starts while the last one is being written, or while another transfer runs. Only streaming would end that.

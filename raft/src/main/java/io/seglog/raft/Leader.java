@@ -167,6 +167,18 @@ public final class Leader {
         .reduce(local.getAppliedIndex(), Math::min);
   }
 
+  /** Returns the memory that each running snapshot transfer has freed, or 0 if none runs. */
+  long getReleasedSnapshotBytes() {
+    return replicatorsByMember.values().stream()
+        .flatMapToLong(replicator -> replicator.findReleasedBytes().stream())
+        .min()
+        .orElse(0);
+  }
+
+  void restartSnapshotTransfers() {
+    replicatorsByMember.values().forEach(Replicator::restartTransfer);
+  }
+
   void onTick(boolean isHeartbeatTick) {
     elapsedTicks++;
     replicatorsByMember.values().forEach(Replicator::onTick);

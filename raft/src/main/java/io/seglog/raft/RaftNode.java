@@ -391,10 +391,16 @@ public final class RaftNode {
       targetBytes /= LOW_MEMORY_LOG_DIVISOR;
     }
     long thresholdBytes = Math.max(local.options.minCompactionBytes(), targetBytes);
-    if (compacting
-        || log.getSizeBytes(previousIndex, local.getAppliedIndex()) <= thresholdBytes
-        || local.storage.getDurableIndex() <= previousIndex) {
+    long excessBytes = log.getSizeBytes(previousIndex, local.getAppliedIndex()) - thresholdBytes;
+    if (compacting || excessBytes <= 0 || local.storage.getDurableIndex() <= previousIndex) {
       return;
+    }
+    // Nor must it share the heap with a transfer, whose log may use what the transfer has freed.
+    if (lowMemory && leader != null) {
+      if (excessBytes <= leader.getReleasedSnapshotBytes()) {
+        return;
+      }
+      leader.restartSnapshotTransfers();
     }
     compacting = true;
     local.requestSnapshot(this::compactLog);
@@ -418,8 +424,7 @@ public final class RaftNode {
 
   /**
    * Keeps the entries that members need since the previous snapshot, and older ones while they are
-   * smaller than a snapshot. A transfer then ends whenever the link is faster than the writes,
-   * however often low memory compacts the log.
+   * smaller than a snapshot. A member that has received a snapshot can then catch up.
    */
   private long selectCompactionIndex(
       Leader currentLeader, long previousIndex, RaftSnapshot snapshot) {

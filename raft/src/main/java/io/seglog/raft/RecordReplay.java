@@ -166,6 +166,11 @@ public final class RecordReplay {
     }
     openFragment.truncateAfter(previousIndex);
     record.getEntriesList().forEach(openFragment::appendEntry);
+    // The log will start after the snapshot, so it can attach to no earlier entry.
+    long coveredIndex = Math.min(snapshotIndex, openFragment.getLastIndex());
+    if (coveredIndex > openFragment.getBaseIndex()) {
+      openFragment.compactThrough(coveredIndex);
+    }
   }
 
   /** Returns a position after which any log may continue with the entries of {@code record}. */
@@ -181,10 +186,10 @@ public final class RecordReplay {
   }
 
   private void closeFragment() {
-    if (openFragment != null) {
+    if (openFragment != null && openFragment.getLastIndex() > openFragment.getBaseIndex()) {
       fragments.add(openFragment.toRecord().build());
-      openFragment = null;
     }
+    openFragment = null;
   }
 
   private void replaceFragments(RaftRecord checkpoint) {

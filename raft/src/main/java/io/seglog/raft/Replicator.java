@@ -8,6 +8,7 @@ import io.seglog.protocol.message.raft.MemberId;
 import io.seglog.protocol.message.raft.RaftMessage;
 import io.seglog.protocol.message.raft.RecoveryState;
 import io.seglog.protocol.message.raft.SnapshotChunk;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Pipelines the leader's entries, or streams its snapshot, to one other member. */
@@ -39,6 +40,8 @@ final class Replicator {
   /** The chunks of {@code snapshot} that the follower has received. Their memory holds the log. */
   private int releasedChunkCount;
 
+  private long releasedBytes;
+
   private @Nullable SnapshotChunk dueChunk;
   private boolean heartbeatDue = true;
   private boolean snapshotRequested;
@@ -64,6 +67,20 @@ final class Replicator {
 
   boolean needsSnapshot() {
     return sentIndex < log.getBaseIndex();
+  }
+
+  /** Returns the memory that the running snapshot transfer has freed, or nothing if none runs. */
+  OptionalLong findReleasedBytes() {
+    return snapshot == null ? OptionalLong.empty() : OptionalLong.of(releasedBytes);
+  }
+
+  /** Frees the chunks of the running transfer, and continues with those of the next snapshot. */
+  void restartTransfer() {
+    if (snapshot != null) {
+      snapshot = null;
+      dueChunk = null;
+      requestSnapshot();
+    }
   }
 
   void onTick() {
@@ -160,6 +177,7 @@ final class Replicator {
         snapshotRequested = false;
         snapshot = needsSnapshot() ? encoded : null;
         releasedChunkCount = 0;
+        releasedBytes = 0;
         requestHeartbeat();
       });
     }
@@ -177,7 +195,9 @@ final class Replicator {
       return null;
     }
     releasedChunkCount = snapshot.countReceivedChunks(rejection);
+    long previousBytes = snapshot.getSizeBytes();
     snapshot = snapshot.releaseChunks(releasedChunkCount);
+    releasedBytes += previousBytes - snapshot.getSizeBytes();
     return snapshot.createNextChunk(rejection);
   }
 

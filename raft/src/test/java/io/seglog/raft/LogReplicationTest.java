@@ -3,6 +3,8 @@ package io.seglog.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.message.raft.RaftEntry;
+import java.util.ArrayList;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -165,6 +167,40 @@ class LogReplicationTest {
 
     assertThat(group.eventCounts).containsEntry(RaftEvent.SNAPSHOTS_INSTALLED, 1L);
     assertThat(group.getNode('C').getCommitIndex()).isGreaterThan(1100);
+  }
+
+  @Test
+  void compactsBesideNoSnapshotTransferWhileMemoryIsLow() {
+    var group = new TestGroup("ABC", new RaftOptions(1500, 1 << 20), 1);
+    RaftNode leader = group.getNode('A');
+    leader.setLowMemory(true);
+    group.commitCommands('A', "AB", 1000);
+    var transferIndexes = new TreeSet<Long>();
+
+    // The follower answers heartbeats, but gets no chunk.
+    for (int step = 0; step < 40; step++) {
+      leader.onTick(0);
+      var sentIndexes = new ArrayList<Long>();
+      long snapshotBytes = leader.getSnapshotBytes();
+      group.exchangeMessages(
+          "ABC",
+          message -> {
+            boolean hasChunk = message.getAppendRequest().hasSnapshotChunk();
+            if (hasChunk) {
+              sentIndexes.add(message.getAppendRequest().getPreviousPosition().getIndex());
+            }
+            return !hasChunk;
+          });
+      transferIndexes.addAll(sentIndexes);
+      // A transfer of an older snapshot has shared the heap with the encoding of the stored one.
+      assertThat(sentIndexes)
+          .allMatch(index -> index >= group.getMember('A').disk.snapshot().getLastIndex());
+      assertThat(leader.getLogSizeBytes()).isLessThan(snapshotBytes / 2);
+      group.commitCommands('A', "AB", 4);
+    }
+
+    assertThat(transferIndexes).hasSizeGreaterThan(1);
+    group.assertConvergence("ABC");
   }
 
   /** Only B is low on memory. */

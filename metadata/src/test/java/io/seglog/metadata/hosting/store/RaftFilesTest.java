@@ -126,6 +126,22 @@ class RaftFilesTest {
         .containsExactly(entries.subList(5, 20));
   }
 
+  @Test
+  void keepsNoEntryAfterDamageThatSnapshotCovers(@TempDir Path directory) throws IOException {
+    List<RaftEntry> entries = writeJournalAndSnapshot(directory, 20, 12);
+    flipBit(directory.resolve(RaftFiles.JOURNAL_PATH), (256 << 10) + 1);
+
+    StoredState state = readState(directory, _ -> {});
+
+    assertThat(state.checkpoint().getFragmentsList())
+        .singleElement()
+        .satisfies(fragment -> {
+          assertThat(fragment.getBasePosition()).isEqualTo(state.snapshot().lastPosition());
+          assertThat(fragment.getEntriesCount()).isEqualTo(8);
+          assertThat(fragment.getEntriesList()).isEqualTo(entries.subList(12, 20));
+        });
+  }
+
   /** Prints the log of shard 0 in the directory that its argument names. */
   static final class ReplayProcess {
     private ReplayProcess() {}
