@@ -34,14 +34,13 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 - Seen in the simulator: [one seed](final-checks-of-0.3.md) makes no progress, because its operator leaves two drains pending.
 - Seen in two runs: after its coordinator and one member were paused together for 12 s, a classic Java group stayed in a rebalance for over 35 s. It probably awaits the session of that member's former id.
 - Seen, also before the logs counted toward `state.bytes`: on brokers of 128 MiB at their topic limit, existing ranges were refused after a broker's kill, by the limit on loaded ranges.
-- Read: the replay of a damaged Raft journal keeps all entries after the damage in memory, also those that a snapshot covers.
 - Seen twice: the leader of a kafka-python 2.3 group stayed without its assignment after a recreation or a full restart. By its source, it never completes a join that a metadata change starts and that outlasts the poll.
 - Seen once each on busy CPUs, and not traced: a Streams restore stalled for 18 s until a killed broker returned; Java 2.8 with `client.rack` threw a `NullPointerException`; two groups stalled for 90 s during continuous faults.
 - Seen once: after a renewed certificate's predecessor had expired, adding a user closed 22 sessions. No append failed.
 - Seen: a backup with `rsync`, but without `--delete`, that spans a restore is refused with the advice to restore into an empty directory.
 - Read: `LogFetcher` does not attach a fragment that ends in a lower term than the voter's own stale branch.
 - Read: `QuotaMonitor` counts a member as having answered if it was dead at a measurement's start and is alive at its end. 118 timings of a healing partition showed no effect.
-- Read: a leader admits producers by its own memory only, so it can exhaust a follower with a much smaller heap. Deleted replicas stay in the store's list of changes, uncounted, until its next checkpoint.
+- Read: deleted replicas stay in the store's list of changes, uncounted, until its next checkpoint.
 - Seen: idempotent sarama 1.22 reported 14 errors in a graceful restart, and two partitions stopped getting acknowledgements. Four restarts and two decommissions with `Retry.Max=100` did not repeat it.
 - Seen once: on one core, a search by time timed out after `kill_all` in `bin/fault-suite --seed 1 --workloads 2 --brokers 6`. Appends were out for 59 s.
 - Seen once, and not traced: a KafkaJS member joined again in a rolling restart of three brokers, and repeated no record.

@@ -285,12 +285,12 @@ final class ShardClient {
     if (failure.equals(Operations.MOVED) && rerouteIfMoved(queue, pending)) {
       return;
     }
-    // RANGE_UNAVAILABLE refuses this particular successor, so only the caller can change the
-    // result.
+    // These codes refuse a particular successor or copy, so only the caller can change the result.
     if (!pending.isRelayed
         && getNanoTime() - pending.deadlineNanos < 0
         && Failures.isRetryable(failure)
-        && failure.getCode() != ErrorCode.RANGE_UNAVAILABLE) {
+        && failure.getCode() != ErrorCode.RANGE_UNAVAILABLE
+        && failure.getCode() != ErrorCode.REPLICA_UNAVAILABLE) {
       long delayNanos =
           RETRY_BACKOFF.computeDelayNanos(pending.retryCount++, failure, environment.random());
       pending.retryTimer =

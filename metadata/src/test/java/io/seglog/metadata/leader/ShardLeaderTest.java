@@ -5,6 +5,7 @@ import static io.seglog.metadata.TestOperations.buildAlter;
 import static io.seglog.metadata.TestOperations.buildDelete;
 import static io.seglog.metadata.TestOperations.buildGetRange;
 import static io.seglog.metadata.TestOperations.buildSeal;
+import static io.seglog.metadata.TestOperations.buildSealAndOpen;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.MetadataCluster;
@@ -21,7 +22,9 @@ import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.TopicInfo;
+import io.seglog.protocol.message.UpdateReplica;
 import io.seglog.runtime.config.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -197,6 +200,31 @@ class ShardLeaderTest {
     cluster.runForSeconds(2);
 
     assertFailure(cluster.rollRange(rangeId, 0, null, replicas), ErrorCode.RANGE_UNAVAILABLE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsSpareBrokerUnlessItIsDecommissioning(boolean isRepair) {
+    TestBroker spare = cluster.listNonLeaders().get(3);
+    cluster.rollRange(rangeId, 0, null, replicas.subList(0, 2));
+    Operation operation;
+    if (isRepair) {
+      cluster.rollRange(rangeId, 1, buildSeal(5), List.of());
+      var update = UpdateReplica.newBuilder().setReplacedStorageId(0);
+      update.getReplicaBuilder().setSegment(firstSegmentId.toKey()).setBroker(spare.identity);
+      operation = Operation.newBuilder().setUpdateReplica(update).build();
+    } else {
+      Seal seal = buildSeal(5).toBuilder().setAddedReplica(spare.identity).build();
+      operation = buildSealAndOpen(rangeId, 1, seal, List.of());
+    }
+    spare.membership.setLocalState(BrokerState.DECOMMISSIONING);
+    cluster.runForSeconds(2);
+
+    assertFailure(cluster.executeOperation(operation), ErrorCode.REPLICA_UNAVAILABLE);
+
+    spare.membership.setLocalState(BrokerState.ACTIVE);
+    cluster.runForSeconds(2);
+    assertThat(cluster.executeOperation(operation)).matches(Result::isSuccess);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.seglog.replication.leader;
 
-import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.AbortedIntervals;
 import io.seglog.protocol.BatchView;
@@ -103,12 +102,7 @@ final class AbortBudget {
   }
 
   private boolean hasExhaustedReplica(RangeLeaderStateMachine range) {
-    for (int followerId : range.getRoute().getFollowerIdsList()) {
-      Member follower = membership.findMember(followerId);
-      if (follower != null && !follower.isDead() && follower.load().getMemoryExhausted()) {
-        return true;
-      }
-    }
-    return membership.isMemoryExhausted();
+    return membership.isMemoryExhausted()
+        || new FollowerMemory(membership).findFullHeapRatio(range).isPresent();
   }
 }

@@ -22,6 +22,7 @@ import io.seglog.runtime.metrics.LabeledCounter;
 import io.seglog.storage.SegmentStore;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.OptionalDouble;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -134,7 +135,7 @@ final class AppendAdmission {
       memory.recordRefusal(MemoryKind.LED_PRODUCERS);
       return abortRefusal;
     }
-    return addsProducer ? admitProducer(producers, requireNonNull(range.getPrefixUsage())) : null;
+    return addsProducer ? admitProducer(range, producers) : null;
   }
 
   /**
@@ -234,8 +235,10 @@ final class AppendAdmission {
   }
 
   /** Returns whether a new producer of this range would be refused. */
-  boolean isAtProducerLimit(ProducerTable producers) {
-    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount) || producers.isFull();
+  boolean isAtProducerLimit(RangeLeaderStateMachine range, ProducerTable producers) {
+    return isAtLimit(producerUsage.getProducerCount(), maxProducerCount)
+        || producers.isFull()
+        || isAtFollowerLimit(range);
   }
 
   /** Returns whether the eviction of idle producers may soon decide the admission of a new one. */
@@ -261,12 +264,30 @@ final class AppendAdmission {
         || (count > maxCount / RESERVE_DIVISOR && membership.isMemoryExhausted());
   }
 
-  private @Nullable Failure admitProducer(ProducerTable producers, PrefixTable.Usage prefix) {
+  /**
+   * Applies the limits that a full follower would have as the leader, since it keeps a copy of each
+   * producer. Only a prefix within the size of the reserve may add one.
+   */
+  private boolean isAtFollowerLimit(RangeLeaderStateMachine range) {
+    OptionalDouble heapRatio = new FollowerMemory(membership).findFullHeapRatio(range);
+    if (heapRatio.isEmpty()) {
+      return false;
+    }
+    long maxCount = (long) (maxProducerCount * heapRatio.getAsDouble());
+    PrefixTable.Usage prefix = range.getPrefixUsage();
+    return producerUsage.getProducerCount() >= maxCount
+        || (prefix != null
+            && prefix.getProducers().getProducerCount() >= maxCount / RESERVE_DIVISOR);
+  }
+
+  private @Nullable Failure admitProducer(RangeLeaderStateMachine range, ProducerTable producers) {
+    PrefixTable.Usage prefix = requireNonNull(range.getPrefixUsage());
     long loopCount = producerUsage.getProducerCount();
     if (!isAtLimit(loopCount, maxProducerCount)) {
       producerReserve.clear();
     }
     if (producers.isFull()
+        || isAtFollowerLimit(range)
         || (isAtLimit(loopCount, maxProducerCount)
             && prefix.getProducers().getProducerCount() >= producerReserve.countFree(loopCount))) {
       stateRefusalCounts.getSeries(List.of(prefix.getPrefix())).increment();
@@ -276,7 +297,7 @@ final class AppendAdmission {
           producers.isFull()
               ? "the range remembers producerCount=%d, which is its limit"
                   .formatted(producers.getProducerCount())
-              : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes"
+              : "the leader remembers producerCount=%d, the limit of producer.state.bytes or state.bytes on a replica"
                   .formatted(producerUsage.getProducerCount());
       return Failures.createOverloaded(
               "a new producer is refused until another has been idle for %d s: %s"

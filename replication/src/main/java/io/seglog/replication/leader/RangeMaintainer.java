@@ -257,7 +257,8 @@ final class RangeMaintainer {
   private void expireProducers(MaintenanceTask task, ProducerTable producers) {
     int nowSeconds = context.getSeconds();
     if (nowSeconds >= task.nextExpirySeconds
-        && (producers.isNearlyFull() || context.admission().isAtProducerLimit(producers))) {
+        && (producers.isNearlyFull()
+            || context.admission().isAtProducerLimit(task.range, producers))) {
       task.nextExpirySeconds = nowSeconds + EXPIRY_INTERVAL_SECONDS;
       context.producerExpiry().evictExpiredProducers(producers, /* atLimit= */ true, nowSeconds);
     }

@@ -84,7 +84,9 @@ final class SealProposal {
     context
         .producerExpiry()
         .evictExpiredProducers(
-            producers, context.admission().isAtProducerLimit(producers), context.getSeconds());
+            producers,
+            context.admission().isAtProducerLimit(range, producers),
+            context.getSeconds());
     sealedProducerCount = producers.getProducerCount();
     seal = addProducerState(context, addTransactions(end, segment.getBaseOffset()), producers);
     empty = seal.getEndOffset() == segment.getBaseOffset();
@@ -226,6 +228,12 @@ final class SealProposal {
       return;
     }
     Failure failure = result.getFailure();
+    if (failure.getCode() == ErrorCode.REPLICA_UNAVAILABLE && seal.hasAddedReplica()) {
+      // The broker with the second copy is leaving, so the next recovery selects another.
+      abandonSegment();
+      range.endLeadership(Failures.create(ErrorCode.RANGE_UNAVAILABLE, failure.getMessage()));
+      return;
+    }
     boolean invalid = failure.getCode() == ErrorCode.INVALID_REQUEST;
     if (!invalid && !Failures.isRetryable(failure)) {
       abandonSegment();

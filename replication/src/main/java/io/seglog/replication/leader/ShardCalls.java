@@ -157,7 +157,12 @@ final class ShardCalls {
     }
     Failure failure = result.getFailure();
     return switch (failure.getCode()) {
-      case UNKNOWN_TOPIC, UNKNOWN_RANGE, OVERLOADED, RANGE_UNAVAILABLE, SHARD_UNAVAILABLE ->
+      case UNKNOWN_TOPIC,
+          UNKNOWN_RANGE,
+          OVERLOADED,
+          RANGE_UNAVAILABLE,
+          REPLICA_UNAVAILABLE,
+          SHARD_UNAVAILABLE ->
           Result.ofFailure(failure);
       default -> Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, Failures.formatFailure(failure));
     };

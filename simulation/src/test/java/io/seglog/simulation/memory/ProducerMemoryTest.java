@@ -12,12 +12,14 @@ import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.replication.ReplicationSettings;
 import io.seglog.runtime.config.HeapEstimates;
+import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 /** Admission counts every copy of the producer state, from the moment at which it exists. */
@@ -59,6 +61,35 @@ class ProducerMemoryTest {
     fixture.runSeconds(10);
 
     assertThat(acknowledgedCount).isEqualTo(3 * maxProducerCount);
+  }
+
+  @Test
+  void admitsFewProducersWhileFollowerIsFull() {
+    int maxProducerCount = 1600;
+    fixture =
+        new ClusterFixture(
+            3,
+            settings ->
+                settings
+                    .withValue(BrokerSettings.DATA_LOOP_COUNT, 1)
+                    .withValue(
+                        ReplicationSettings.PRODUCER_STATE_BYTES,
+                        maxProducerCount * HeapEstimates.PRODUCER_BYTES));
+    fixture.appendRecords(1);
+    SimulatedBroker follower = fixture.listActiveReplicas().getLast();
+    var addedBytes = new AtomicLong(follower.getSettings().getValue(BrokerSettings.STATE_BYTES));
+    follower.getMachine().getProcess().getMemory().addSource(MemoryKind.GROUPS, addedBytes::get);
+    fixture.runSeconds(3);
+
+    for (int count = 0; count < 300; count++) {
+      fixture.sendRecord(createProducer(), ClusterFixture.TOPIC, new byte[1]);
+    }
+    fixture.runSeconds(3);
+
+    assertThat(fixture.getRecordIds(ClusterFixture.TOPIC)).hasSize(maxProducerCount / 16);
+    addedBytes.set(0);
+    fixture.awaitAppends();
+    assertThat(fixture.appendFailures).isEmpty();
   }
 
   @Test
