@@ -184,7 +184,7 @@ public final class RpcNode {
   }
 
   /** A client's requests count toward its principal, or without security toward its connection. */
-  private MemoryBudget.Reservation openReservation(RpcChannel channel) {
+  MemoryBudget.Reservation openReservation(RpcChannel channel) {
     ChannelGuard guard = channel.getGuard();
     if (guard != null) {
       return requestMemory.getAccount(guard.getPrincipalName()).openReservation();
