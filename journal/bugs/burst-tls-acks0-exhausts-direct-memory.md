@@ -1,6 +1,6 @@
 # An `acks=0` burst over TLS ends the leader with `OutOfMemoryError`
 
-**Status:** fixed. The two leads under Cost are open.
+**Status:** fixed. The two leads under Cost became [a bug of their own](uncounted-unsent-and-throttled-frames.md).
 
 **Found by:** the model-run check of the fixes.
 

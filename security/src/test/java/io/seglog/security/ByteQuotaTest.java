@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.netty.buffer.Unpooled;
 import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.security.policy.AccessRules;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class ByteQuotaTest {
   private final Simulator simulator = new Simulator(1);
   private final Environment environment =
       simulator.addMachine("broker").startProcess().createEnvironment("main");
+  private final MemoryBudget requestMemory = new MemoryBudget(1 << 20);
   private Principal principal;
 
   @BeforeEach
@@ -56,27 +59,9 @@ class ByteQuotaTest {
 
   @Test
   void pausesReadingOnlyForAppendThatArrivesEarly() {
-    var events = new ArrayList<String>();
-    var gate =
-        new AppendGate(
-            environment,
-            principal,
-            new AppendGate.Source() {
-              @Override
-              public void pauseReading() {
-                events.add("pause");
-              }
-
-              @Override
-              public void resumeReading() {
-                events.add("resume");
-              }
-
-              @Override
-              public void close() {
-                events.add("close");
-              }
-            });
+    var source = new RecordingSource();
+    List<String> events = source.events;
+    var gate = new AppendGate(environment, principal, source);
 
     gate.admitFrame(Unpooled.wrappedBuffer(new byte[BYTES_PER_SECOND]), _ -> events.add("first"));
     assertThat(events).containsExactly("first");
@@ -90,6 +75,64 @@ class ByteQuotaTest {
     simulator.runFor(Duration.ofMillis(20));
 
     assertThat(events).containsExactly("first", "pause", "close", "resume");
+  }
+
+  @Test
+  void holdsBoundedBytesAndKeepsRateWithManyConnections() {
+    int frameBytes = 64 << 10;
+    List<RecordingSource> sources = Stream.generate(RecordingSource::new).limit(100).toList();
+    List<AppendGate> gates =
+        sources.stream().map(source -> new AppendGate(environment, principal, source)).toList();
+    var heldBytes = new AtomicLong();
+    var handledBytes = new AtomicLong();
+
+    for (int step = 0; step < 6000; step++) {
+      for (int index = 0; index < gates.size(); index++) {
+        if (sources.get(index).pauseCount == 0) {
+          heldBytes.addAndGet(frameBytes);
+          gates
+              .get(index)
+              .admitFrame(
+                  Unpooled.wrappedBuffer(new byte[frameBytes]),
+                  _ -> {
+                    heldBytes.addAndGet(-frameBytes);
+                    handledBytes.addAndGet(frameBytes);
+                  });
+        }
+      }
+      assertThat(heldBytes.get()).isLessThanOrEqualTo(requestMemory.getLimitBytes() / 4);
+      assertThat(requestMemory.getReservedBytes()).isEqualTo(heldBytes.get());
+      simulator.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(handledBytes.get()).isCloseTo(300L * BYTES_PER_SECOND, withinPercentage(5));
+  }
+
+  private final class RecordingSource implements AppendGate.Source {
+    private final List<String> events = new ArrayList<>();
+    private int pauseCount;
+
+    @Override
+    public void pauseReading() {
+      pauseCount++;
+      events.add("pause");
+    }
+
+    @Override
+    public void resumeReading() {
+      pauseCount--;
+      events.add("resume");
+    }
+
+    @Override
+    public void close() {
+      events.add("close");
+    }
+
+    @Override
+    public MemoryBudget.Reservation openReservation() {
+      return requestMemory.openReservation();
+    }
   }
 
   private final class GreedyReader {

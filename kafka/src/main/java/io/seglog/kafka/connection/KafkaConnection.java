@@ -248,6 +248,7 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
   }
 
   /** Returns an empty reservation of {@code request.memory.bytes} in this client's account. */
+  @Override
   public MemoryBudget.Reservation openReservation() {
     return requestGate.openReservation();
   }

@@ -25,6 +25,7 @@ import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionalIdDescription;
 import io.seglog.protocol.message.TransactionalIdName;
 import io.seglog.protocol.message.UsageRequest;
+import io.seglog.runtime.limits.MemoryBudget;
 import io.seglog.runtime.rpc.ChannelGuard;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcChannel;
@@ -208,6 +209,11 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
         .getState(
             SegmentReadQueue.class, _ -> new SegmentReadQueue(channel, authorizer.getPrincipal()))
         .addRead(call, maxBytes, read);
+  }
+
+  @Override
+  public MemoryBudget.Reservation openReservation() {
+    return channel.openReservation();
   }
 
   @Override
