@@ -15,5 +15,15 @@ A replaced leader therefore no longer refuses a valid version 1 batch for its ol
 **Rejected:** A read in parallel with the append. A new leader could not tell that the check had not finished, and would commit the batch. Trusting the last read for some time only narrows the window.
 
 **Cost:** A register read in series with each transaction's first batches. While two of an id's shards are down, it can write no further range.
+The read is expensive: a transaction over 4 partitions adds up to 12 shard reads to its 3 commands. `dev/transaction-benchmark` alternated both versions, with brokers and clients on four cores that other work also used.
+
+| Transactions per second | Before | After |
+|---|---|---|
+| 32 producers, after 10 s, with mostly uncompiled code | 380, 358, 386 | 190, 118, 126 |
+| 1 producer, 25 s into the same runs | 218, 169, 178 | 69, 64, 51 |
+| 32 producers, after 52 s (one run) | 1,052 | 739 |
+| 1 producer, after 71 s (the same run) | 134 | 170 |
+
+No idle host has measured it. Not tried: sharing a read among a broker's data loops, or at the coordinator, and asking only two acceptors first.
 
 **Tests:** `LateBatchTest.refusesVersion2BatchOfCommittedTransactionInRangeThatItHasNotWritten`, `refusesBatchOfFencedProducerInRangeThatItsSuccessorHasNotWritten` and `refusesBatchRightAfterTransactionThatAddedRangeWithoutWritingIt`.

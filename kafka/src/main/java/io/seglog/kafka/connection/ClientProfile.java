@@ -182,12 +182,9 @@ public final class ClientProfile {
     return requestVersion == ClientLibrary.KAFKAJS_TRANSACTION_VERSION;
   }
 
-  /**
-   * Java before 2.0.1 fails for good if TxnOffsetCommit gets COORDINATOR_LOAD_IN_PROGRESS
-   * (KAFKA-9656). sarama needs that error, because it reconnects after the other retriable ones.
-   */
-  public boolean failsOnLoadingOffsetCoordinator(short txnOffsetCommitVersion) {
-    return txnOffsetCommitVersion <= 1 && library == UNNAMED && !equals(DEFAULT);
+  /** KafkaJS, and Java before 2.0.1 (KAFKA-9656), retry no COORDINATOR_LOAD_IN_PROGRESS there. */
+  public boolean mayFailOnLoadingOffsetCoordinator(short txnOffsetCommitVersion) {
+    return txnOffsetCommitVersion <= 1 && usesGateway();
   }
 
   // Fetch

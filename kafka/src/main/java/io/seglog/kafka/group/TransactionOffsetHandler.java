@@ -22,7 +22,6 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommi
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
@@ -190,20 +189,14 @@ final class TransactionOffsetHandler {
       case STALE_MEMBER_EPOCH, REBALANCE_IN_PROGRESS -> Errors.ILLEGAL_GENERATION;
       default -> {
         Errors error = OffsetCommitHandler.getError(outcome, partition.partitionIndex());
-        yield error == Errors.COORDINATOR_LOAD_IN_PROGRESS ? selectRepetitionError() : error;
+        // Each of these clients repeats the request after this error, on the same connection.
+        yield error == Errors.COORDINATOR_LOAD_IN_PROGRESS
+                && call.getConnection()
+                    .getProfile()
+                    .mayFailOnLoadingOffsetCoordinator(call.getVersion())
+            ? Errors.UNKNOWN_TOPIC_OR_PARTITION
+            : error;
       }
     };
-  }
-
-  /** Returns an error after which the client repeats the request on the same connection. */
-  private Errors selectRepetitionError() {
-    ClientProfile profile = call.getConnection().getProfile();
-    if (profile.failsOnLoadingOffsetCoordinator(call.getVersion())) {
-      return Errors.COORDINATOR_NOT_AVAILABLE;
-    }
-    // KafkaJS repeats the request after no other error.
-    return profile.failsOnRetriableTransactionError(ApiKeys.TXN_OFFSET_COMMIT, call.getVersion())
-        ? Errors.UNKNOWN_TOPIC_OR_PARTITION
-        : Errors.COORDINATOR_LOAD_IN_PROGRESS;
   }
 }

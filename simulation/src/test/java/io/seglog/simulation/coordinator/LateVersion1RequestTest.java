@@ -338,7 +338,7 @@ final class LateVersion1RequestTest {
     SimulatedKafkaClient connection =
         cluster.connect(findGroupCoordinator(), SimulatedKafkaClient.AIOKAFKA);
 
-    for (Errors expected : List.of(Errors.COORDINATOR_NOT_AVAILABLE, NONE)) {
+    for (Errors expected : List.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, NONE)) {
       assertThat(
               ProducerRequests.readError(
                   connection.callApi(producer.createOffsetRequest(probe.topic, 2), 0)))

@@ -18,6 +18,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
@@ -58,7 +59,9 @@ final class WireProducer extends ProducerRequests {
     this.cluster = cluster;
     coordinatorSelector = () -> cluster.findCoordinator(CoordinatorType.TRANSACTION, id);
     groupCoordinatorSelector =
-        () -> cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
+        protocol == Protocol.KAFKAJS
+            ? cluster::drawBroker
+            : () -> cluster.findCoordinator(CoordinatorType.GROUP, TransactionCluster.GROUP);
   }
 
   static WireProducer startProducer(TransactionCluster cluster, String id, Protocol protocol) {
@@ -120,10 +123,6 @@ final class WireProducer extends ProducerRequests {
   }
 
   Errors commitOffset(String topic, long offset) {
-    if (protocol == Protocol.KAFKAJS) {
-      // Its gateway is both coordinators.
-      return readError(callCoordinator(createOffsetRequest(topic, offset), getEndVersion()));
-    }
     return readError(
         callTarget(
             "group coordinator",
@@ -174,6 +173,12 @@ final class WireProducer extends ProducerRequests {
       connection.sendRequest(request, version);
       Optional<ApiMessage> response = connection.awaitResponse();
       Errors error = response.map(ProducerRequests::readError).orElse(Errors.NETWORK_EXCEPTION);
+      if (request instanceof TxnOffsetCommitRequestData
+          && error == Errors.UNKNOWN_TOPIC_OR_PARTITION
+          && protocol == Protocol.KAFKAJS) {
+        // This is the one error of a coordinator that KafkaJS retries.
+        return Optional.empty();
+      }
       if (!(error.exception() instanceof RetriableException)
           || (protocol == Protocol.KAFKAJS
               && response.isPresent()
