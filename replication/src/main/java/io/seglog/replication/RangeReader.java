@@ -53,6 +53,14 @@ public interface RangeReader {
       int maxBytes,
       Consumer<Result<ByteBuf>> callback);
 
+  /** As {@link #readBatches}, but counts toward no usage. */
+  void readUnmeteredBatches(
+      ReadableRange range,
+      long offset,
+      Isolation isolation,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback);
+
   /** Answers a {@code FindOffsetRequest}. */
   void findOffset(
       LeaderRange range,

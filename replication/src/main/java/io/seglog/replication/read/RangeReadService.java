@@ -209,21 +209,34 @@ public final class RangeReadService implements RangeReader {
       Isolation isolation,
       int maxBytes,
       Consumer<Result<ByteBuf>> callback) {
-    Consumer<Result<ByteBuf>> countingCallback =
+    readUnmeteredBatches(
+        range,
+        offset,
+        isolation,
+        maxBytes,
         result -> {
           countRead(range, result.isSuccess() ? result.getValue().readableBytes() : 0);
           callback.accept(result);
-        };
+        });
+  }
+
+  @Override
+  public void readUnmeteredBatches(
+      ReadableRange range,
+      long offset,
+      Isolation isolation,
+      int maxBytes,
+      Consumer<Result<ByteBuf>> callback) {
     TransactionTable transactions = range.getTransactions();
     if (transactions != null
         && isolation == Isolation.READ_COMMITTED
         && offset >= range.getStartOffset()
         && offset < range.getCommitOffset()) {
-      readStableBatches(range, transactions, offset, maxBytes, countingCallback);
+      readStableBatches(range, transactions, offset, maxBytes, callback);
     } else if (range instanceof LeaderRange leader) {
-      readLedRange(leader, offset, maxBytes, countingCallback);
+      readLedRange(leader, offset, maxBytes, callback);
     } else {
-      readFollowedRange(range, offset, maxBytes, countingCallback);
+      readFollowedRange(range, offset, maxBytes, callback);
     }
   }
 

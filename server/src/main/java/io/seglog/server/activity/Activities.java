@@ -45,6 +45,10 @@ public final class Activities {
         .addAllErrors(mergeRows(parts, Activity::getErrorsList))
         .addAllLags(mergeRows(parts, Activity::getLagsList))
         .addAllAppendLatencies(mergeRows(parts, Activity::getAppendLatenciesList))
+        .addAllMeasuredShardIds(
+            parts.stream().flatMap(part -> part.getMeasuredShardIdsList().stream()).toList())
+        .setCompleteSinceMillis(
+            parts.stream().mapToLong(Activity::getCompleteSinceMillis).max().orElse(0))
         .setUnmeasuredRangeCount(parts.stream().mapToLong(Activity::getUnmeasuredRangeCount).sum())
         .setMeasuringBrokerCount(parts.stream().mapToInt(Activity::getMeasuringBrokerCount).sum())
         .build();

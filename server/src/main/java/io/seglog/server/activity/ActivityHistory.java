@@ -23,6 +23,7 @@ public final class ActivityHistory {
   private static final int RANKED_WINDOW_COUNT = 12;
 
   private final Environment environment;
+  private final long startMillis;
   private final RecentIncrease throttles;
   private final RecentIncrease errors;
   private final ArrayDeque<ActivityWindow> windows = new ArrayDeque<>();
@@ -31,6 +32,7 @@ public final class ActivityHistory {
 
   ActivityHistory(Environment environment) {
     this.environment = environment;
+    startMillis = environment.clock().getEpochMillis();
     throttles =
         new RecentIncrease(
             ThrottleMeter.registerCounter(environment.metrics()), RANKED_WINDOW_COUNT);
@@ -44,6 +46,7 @@ public final class ActivityHistory {
     Activity.Builder activity =
         Activity.newBuilder()
             .setReportedAtMillis(environment.clock().getEpochMillis())
+            .setCompleteSinceMillis(startMillis)
             .addAllWindows(windows)
             .addAllThrottles(throttles.rankSeries())
             .addAllErrors(errors.rankSeries());

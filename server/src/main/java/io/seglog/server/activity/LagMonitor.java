@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -73,6 +74,7 @@ final class LagMonitor {
     Set<Integer> ledShardIds = retainLedShards();
     activity
         .addAllLags(rankedLags.stream().filter(row -> row.getValue() > 0).toList())
+        .addAllMeasuredShardIds(new TreeSet<>(lagsByShardId.keySet()))
         .setUnmeasuredRangeCount(unmeasuredRangeCount)
         .setMeasuringBrokerCount(
             measured && lagsByShardId.keySet().containsAll(ledShardIds) ? 0 : 1);

@@ -73,7 +73,7 @@ final class LatestRecordSearch {
       return;
     }
     loop.reader()
-        .readBatches(
+        .readUnmeteredBatches(
             range,
             offset,
             Isolation.READ_COMMITTED,

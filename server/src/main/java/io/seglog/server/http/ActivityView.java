@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 record ActivityView(
     boolean showsCluster,
     long endMillis,
+    long completeSinceMillis,
     List<Point> points,
     List<LabeledValue> throttles,
     List<LabeledValue> lags,
@@ -70,6 +71,7 @@ record ActivityView(
     return new ActivityView(
         showsCluster,
         endMillis,
+        visible.getCompleteSinceMillis(),
         visible.getWindowsList().stream()
             .filter(window -> window.getEndMillis() <= endMillis)
             .map(Point::fromWindow)

@@ -1,16 +1,20 @@
 package io.seglog.server.usage;
 
+import io.seglog.membership.Member;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.CollectUsageRequest;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.Usage;
 import io.seglog.protocol.message.UsageQuery;
 import io.seglog.protocol.message.UsageSource;
 import io.seglog.protocol.message.UsageTables;
+import io.seglog.runtime.Clock;
 import io.seglog.server.Broker;
 import io.seglog.server.ControlLoop;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,7 +45,8 @@ public final class ConsoleQueries {
     }
     activityWaiters.add(callback);
     if (activityWaiters.size() == 1) {
-      collector.collectUsage(createActivityRequest(), List.of(), this::storeActivity);
+      collector.collectUsage(
+          createActivityRequest(), List.of(), tables -> storeActivity(addOmissions(tables)));
     }
   }
 
@@ -75,6 +80,28 @@ public final class ConsoleQueries {
 
   private static CollectUsageRequest.Builder createActivityRequest() {
     return CollectUsageRequest.newBuilder().setActivityQuery(Empty.getDefaultInstance());
+  }
+
+  /** No source reports a shard without a leader, or the history of a broker that is down. */
+  private UsageTables addOmissions(UsageTables tables) {
+    UsageTables.Builder result = tables.toBuilder();
+    var knownShardIds = new HashSet<>(tables.getActivity().getMeasuredShardIdsList());
+    knownShardIds.addAll(tables.getMissingShardIdsList());
+    control.membership().getShardMap().listShards().stream()
+        .map(ShardInfo::getShardId)
+        .filter(shardId -> !knownShardIds.contains(shardId))
+        .forEach(result::addMissingShardIds);
+    Clock clock = control.environment().clock();
+    long completeSinceMillis =
+        control.membership().listMembers().stream()
+            .filter(Member::isDead)
+            .mapToLong(member ->
+                clock.getEpochMillis()
+                    - TimeUnit.NANOSECONDS.toMillis(
+                        clock.getNanoTime() - member.livenessSinceNanos()))
+            .reduce(tables.getActivity().getCompleteSinceMillis(), Math::max);
+    result.getActivityBuilder().setCompleteSinceMillis(completeSinceMillis);
+    return result.build();
   }
 
   private void storeActivity(UsageTables tables) {

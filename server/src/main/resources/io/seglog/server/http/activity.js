@@ -57,6 +57,13 @@ const PLOTS = [
 const renderOmissions = ({ missingBrokerIds }) =>
   missingBrokerIds.length ? createError(`The figures omit brokers ${formatIds(missingBrokerIds)}, which did not answer.`) : "";
 
+/** @type {(activity: Message) => Child} */
+function renderIncompleteHistory({ points, completeSinceMillis }) {
+  if (!(points[0]?.endMillis < completeSinceMillis)) return "";
+  const time = new Date(completeSinceMillis).toLocaleTimeString();
+  return createNote(`Before ${time}, the plots omit the brokers that have since stopped or started.`);
+}
+
 /**
  * Plots the selected broker, or else the whole cluster.
  * @type {(clusterActivity: Promise<Message>) => Promise<Child[]>}
@@ -71,13 +78,14 @@ export async function loadPlots(clusterActivity) {
       : "",
     createBox("plots", ...PLOTS.map((plot) => renderPlot(plot, activity.points, activity.endMillis))),
     renderOmissions(activity),
+    renderIncompleteHistory(activity),
   ];
 }
 
-/** @type {(title: string, headings: string[], rows: Child[][], ...notes: Child[]) => HTMLElement} */
-function createRanking(title, headings, rows, ...notes) {
-  const content = rows.length ? createTable(headings, rows, "named ranking") : createNote("None.");
-  return createElement("div", { "data-key": title }, createElement("h3", {}, title), content, ...notes);
+/** @type {(title: string, headings: string[], rows: Child[][], omission?: string) => HTMLElement} */
+function createRanking(title, headings, rows, omission = "") {
+  const content = rows.length ? createTable(headings, rows, "named ranking") : createNote(omission ? "Unknown." : "None.");
+  return createElement("div", { "data-key": title }, createElement("h3", {}, title), content, omission && createNote(omission));
 }
 
 /** @type {(name: Child, detail: string) => HTMLElement} */
@@ -137,7 +145,7 @@ export function renderCauses(activity, { brokers }) {
         "Lagging groups",
         ["Group", "Records"],
         lags,
-        isLagPartial ? createNote("Some ranges or groups are omitted, so a lag can be greater.") : "",
+        isLagPartial ? "Some ranges or groups are omitted, so a lag can be greater." : "",
       ),
       activity.showsCluster ? createRanking("Errors", ["Error", "Count"], errors) : "",
     ),
