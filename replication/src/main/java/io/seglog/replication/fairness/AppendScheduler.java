@@ -48,6 +48,9 @@ public final class AppendScheduler {
     /** Returns the latency of the last or of a pending append, or 0 without a recent one. */
     long getLastLatencyNanos();
 
+    /** Returns the lowest latency since the last call, or 0 without a recent append. */
+    long takeMinLatencyNanos();
+
     boolean isBacklogged();
   }
 
@@ -209,8 +212,15 @@ public final class AppendScheduler {
     if (window != null) {
       congestion.setTargetNanos(window.getTargetNanos());
     }
-    long latencyNanos = pipeline.getLastLatencyNanos();
-    boolean isSlow = pipeline.isBacklogged() || latencyNanos > congestion.getThresholdNanos();
+    // A standing queue delays each append. Between two pauses of a host, some meet the target.
+    boolean hasQueue =
+        pipeline.takeMinLatencyNanos() > congestion.getTargetNanos() || pipeline.isBacklogged();
+    boolean isSlow =
+        pipeline.isBacklogged()
+            || (hasQueue && pipeline.getLastLatencyNanos() > congestion.getThresholdNanos());
+    if (window != null) {
+      window.onTick(hasQueue);
+    }
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
     if (window == null) {
       if (isCongested && sharing.isShared()) {

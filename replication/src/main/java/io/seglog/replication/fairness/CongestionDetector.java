@@ -11,18 +11,22 @@ final class CongestionDetector {
 
   private static final int TARGET_LIFETIME_TICKS = 1200;
 
-  private long thresholdNanos = MIN_THRESHOLD_NANOS;
+  private long targetNanos = LatencyTarget.MIN_TARGET_NANOS;
   private int thresholdAgeTicks;
   private int slowTickCount;
 
   long getThresholdNanos() {
-    return thresholdNanos;
+    return Math.max(MIN_THRESHOLD_NANOS, 2 * targetNanos);
+  }
+
+  long getTargetNanos() {
+    return targetNanos;
   }
 
   /** Returns whether the loop is congested. */
   boolean addSample(boolean isSlow) {
     if (++thresholdAgeTicks > TARGET_LIFETIME_TICKS) {
-      setTargetNanos(0);
+      setTargetNanos(LatencyTarget.MIN_TARGET_NANOS);
     }
 
     slowTickCount = isSlow ? Math.min(slowTickCount + 1, SUSTAINED_TICK_COUNT) : slowTickCount / 2;
@@ -33,7 +37,7 @@ final class CongestionDetector {
    * Sets a latency that a probe has shown to be normal for these replicas. It holds for a minute.
    */
   void setTargetNanos(long targetNanos) {
-    thresholdNanos = Math.max(MIN_THRESHOLD_NANOS, 2 * targetNanos);
+    this.targetNanos = targetNanos;
     thresholdAgeTicks = 0;
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the replicas idle. journal/fair-shares.md has the measurements.
  */
 final class LatencyTarget {
-  private static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(7);
+  static final long MIN_TARGET_NANOS = MILLISECONDS.toNanos(7);
 
   /** Keeps five sixths of the capacity. */
   private static final double TARGET_PER_FIXED_LATENCY = 6;
@@ -28,6 +28,7 @@ final class LatencyTarget {
   }
 
   private @Nullable Measurement lastProbe;
+  private long probeCount;
 
   /** Combines the last two probes. */
   private Measurement baseProbe = new Measurement(0, 0);
@@ -40,8 +41,13 @@ final class LatencyTarget {
     return Math.max(MIN_TARGET_NANOS, (long) (multiple * (double) baseProbe.latencyNanos()));
   }
 
+  boolean hasProbe() {
+    return probeCount > 0;
+  }
+
   void addProbe(Measurement probe) {
     baseProbe = lastProbe == null ? probe : probe.combineWith(lastProbe);
-    lastProbe = probe;
+    // The first two probes are so close that one disturbance can span the second and the third.
+    lastProbe = ++probeCount == 2 ? baseProbe : probe;
   }
 }

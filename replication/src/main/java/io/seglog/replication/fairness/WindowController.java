@@ -36,6 +36,12 @@ final class WindowController {
   /** A probe continues while each interval has at most this fraction of the last one's latency. */
   private static final double DRAINING_FACTOR = 0.8;
 
+  /** The first period is shorter, since the onset of a flood disturbs the first probe. */
+  private static final int FIRST_PERIOD_DIVISOR = 4;
+
+  /** A queue is standing once it has not been empty for this long. */
+  private static final long MIN_STANDING_NANOS = MILLISECONDS.toNanos(300);
+
   private final Clock clock;
   private final ThroughputMeter throughput;
   private final SharedTarget sharedTarget;
@@ -54,8 +60,10 @@ final class WindowController {
   private long periodMillis = MIN_PROBE_PERIOD_MILLIS;
   private long periodIndex;
   private boolean hasWaitedInInterval;
+  private boolean hasWaitedInTick;
+  private long standingStartNanos;
 
-  /** The intervals of this period with a waiting sender or a long latency, less the other ones. */
+  /** The intervals of this period with a standing queue, less the other ones. */
   private int queueBalance;
 
   WindowController(
@@ -66,6 +74,7 @@ final class WindowController {
     this.maxWindowCost = Math.max(MIN_WINDOW_COST, maxWindowCost);
     intervalStartNanos = clock.getNanoTime();
     intervalStartBytes = throughput.getTotalBytes();
+    standingStartNanos = intervalStartNanos;
     startProbe(MIN_FIRST_PROBE_NANOS);
   }
 
@@ -83,6 +92,15 @@ final class WindowController {
 
   void recordWait() {
     hasWaitedInInterval = true;
+    hasWaitedInTick = true;
+  }
+
+  /** {@code hasQueue} covers the replicas. Senders that wait for the window are a queue too. */
+  void onTick(boolean hasQueue) {
+    if (!hasQueue && !hasWaitedInTick) {
+      standingStartNanos = clock.getNanoTime() + MIN_STANDING_NANOS;
+    }
+    hasWaitedInTick = false;
   }
 
   /** Records a request that all replicas have stored. */
@@ -128,13 +146,17 @@ final class WindowController {
     double maxFactor = hasWaitedInInterval ? MAX_FACTOR : 1;
     double targetRatio = (double) getTargetNanos() / (double) interval.latencyNanos();
     double factor = Math.clamp(Math.sqrt(targetRatio), MIN_FACTOR, maxFactor);
+    boolean isStanding = clock.getNanoTime() - standingStartNanos >= 0;
+    boolean isSlow = interval.latencyNanos() > CongestionDetector.MIN_THRESHOLD_NANOS;
+    if (!isStanding) {
+      // The load fits, so a long latency is a stall, which only a larger window can bridge.
+      factor = isSlow ? maxFactor : Math.max(1, factor);
+    }
     // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
     long minCost = interval.rate() < throughput.getMinCapacity() ? windowCost : MIN_WINDOW_COST;
     windowCost =
         Math.clamp((long) ((double) windowCost * factor) + ADDED_COST, minCost, maxWindowCost);
-    boolean hasQueued =
-        hasWaitedInInterval || interval.latencyNanos() > CongestionDetector.MIN_THRESHOLD_NANOS;
-    queueBalance += hasQueued ? 1 : -1;
+    queueBalance += isStanding && (hasWaitedInInterval || isSlow) ? 1 : -1;
   }
 
   private void startProbe(long minDurationNanos) {
@@ -154,12 +176,14 @@ final class WindowController {
     }
     probing = false;
     Measurement probe = interval.combineWith(previous);
+    int periodDivisor = target.hasProbe() ? 1 : FIRST_PERIOD_DIVISOR;
     target.addProbe(probe);
     long probeMillis = NANOSECONDS.toMillis(2 * computeIntervalNanos(probe.latencyNanos()));
     periodMillis = MIN_PROBE_PERIOD_MILLIS;
     while (periodMillis < MIN_PERIOD_PER_PROBE * probeMillis) {
       periodMillis *= 2;
     }
+    periodMillis /= periodDivisor;
     periodIndex = getPeriodIndex();
   }
 

@@ -19,6 +19,7 @@ final class AppendLatencyProbe {
   private long overdueStartNanos;
   private long lastLatencyNanos;
   private long lastEndNanos;
+  private long minLatencyNanos = Long.MAX_VALUE;
   private long maxLatencyNanos;
   private long maxLatencyEndNanos;
 
@@ -49,6 +50,7 @@ final class AppendLatencyProbe {
       timedAppend = null;
       lastLatencyNanos = latencyNanos;
       lastEndNanos = nowNanos;
+      minLatencyNanos = Math.min(minLatencyNanos, latencyNanos);
       if (latencyNanos >= maxLatencyNanos || nowNanos - maxLatencyEndNanos > WINDOW_NANOS) {
         maxLatencyNanos = latencyNanos;
         maxLatencyEndNanos = nowNanos;
@@ -68,6 +70,14 @@ final class AppendLatencyProbe {
       return recentNanos;
     }
     return Math.max(recentNanos, clock.getNanoTime() - overdueStartNanos);
+  }
+
+  /** Returns the lowest sample since the last call, or else {@link #getLastLatencyNanos}. */
+  long takeMinLatencyNanos() {
+    long lastNanos = getLastLatencyNanos();
+    long latencyNanos = Math.min(minLatencyNanos, lastNanos);
+    minLatencyNanos = Long.MAX_VALUE;
+    return latencyNanos;
   }
 
   private static boolean isPending(@Nullable PendingAppend append) {

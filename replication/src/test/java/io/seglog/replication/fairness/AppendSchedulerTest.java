@@ -36,6 +36,11 @@ final class AppendSchedulerTest {
     }
 
     @Override
+    public long takeMinLatencyNanos() {
+      return getLastLatencyNanos();
+    }
+
+    @Override
     public boolean isBacklogged() {
       return false;
     }

@@ -22,7 +22,8 @@ final class WindowControllerTest {
   void shrinksWindowOnlyWhileBrokerIsNearItsPeakRate() {
     throughput.addBytes(1000 * PEAK_BYTES_PER_MILLISECOND);
     throughput.completePeriod(Duration.ofSeconds(1).toNanos());
-    runFlood(500, 1, PEAK_BYTES_PER_MILLISECOND);
+    // Covers the first two probes, and ends just after the third.
+    runFlood(2500, 1, PEAK_BYTES_PER_MILLISECOND);
     assertThat(controller.getWindowCost()).isEqualTo(MAX_WINDOW_COST);
 
     runFlood(500, 50, PEAK_BYTES_PER_MILLISECOND / 2);

@@ -37,7 +37,7 @@ import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
-/** Three brokers with default limits, a light team that measures its latency, and floods. */
+/** Brokers with default limits, a light team that measures its latency, and floods. */
 final class SharedCluster {
   private static final Duration LIGHT_INTERVAL = Duration.ofMillis(4);
   private static final int LIGHT_RECORD_COUNT = 400;
@@ -52,9 +52,13 @@ final class SharedCluster {
   }
 
   SharedCluster(int dataLoopCount, boolean sharesAppends) {
+    this(3, dataLoopCount, sharesAppends);
+  }
+
+  SharedCluster(int brokerCount, int dataLoopCount, boolean sharesAppends) {
     fixture =
         new ClusterFixture(
-            3,
+            brokerCount,
             1,
             settings ->
                 settings
