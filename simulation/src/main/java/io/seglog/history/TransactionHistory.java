@@ -23,6 +23,9 @@ public final class TransactionHistory {
    */
   public static final long NONE = -1;
 
+  /** The id of a plain record's transaction, which commits when the record is stored. */
+  public static final String NO_TRANSACTIONAL_ID = "none";
+
   private enum State {
     OPEN,
     COMMIT_SENT,
@@ -57,6 +60,10 @@ public final class TransactionHistory {
   private final List<Reader> readers = new ArrayList<>();
   private final Map<String, NavigableMap<Long, SentRecord>> recordsByRange = new HashMap<>();
   private final Map<String, Transaction> lastCommitByPosition = new HashMap<>();
+  private final Map<String, Long> deletableEndOffsetsByRange = new HashMap<>();
+
+  /** A shard recovery may have reverted the positions of the transactions below this index. */
+  private int firstDurablePositionIndex;
 
   TransactionHistory(History history) {
     this.history = history;
@@ -113,6 +120,41 @@ public final class TransactionHistory {
     return transactions.stream().filter(Transaction::isCommitted).count();
   }
 
+  /** Lets every position revert until {@link #endRecovery}. */
+  public synchronized void beginRecovery() {
+    firstDurablePositionIndex = Integer.MAX_VALUE;
+  }
+
+  /** Requires the positions of all transactions that begin from now on. */
+  public synchronized void endRecovery() {
+    firstDurablePositionIndex = transactions.size();
+  }
+
+  /**
+   * Lets readers skip records below {@code endOffset}, whose deletion a recovery partly reverts.
+   */
+  public synchronized void permitDeletion(String range, long endOffset) {
+    deletableEndOffsetsByRange.merge(range, endOffset, Math::max);
+  }
+
+  /**
+   * Returns the action for a later loss of the ids' registers. It lets each range abort any
+   * transaction that exists by then, unless that is known to be committed now.
+   */
+  public synchronized Runnable prepareRegisterLoss() {
+    var committedIndexes = new BitSet();
+    transactions.forEach(
+        transaction -> committedIndexes.set(transaction.index, transaction.isCommitted()));
+    return () -> {
+      synchronized (this) {
+        transactions.stream()
+            .filter(transaction -> !committedIndexes.get(transaction.index))
+            .filter(transaction -> !transaction.transactionalId.equals(NO_TRANSACTIONAL_ID))
+            .forEach(transaction -> transaction.mayBeTorn = true);
+      }
+    };
+  }
+
   synchronized void checkHistory() {
     readers.forEach(Reader::checkSkippedRecords);
   }
@@ -127,6 +169,7 @@ public final class TransactionHistory {
     private final int index;
     private final List<String> positions = new ArrayList<>(0);
     private State state = State.OPEN;
+    private boolean mayBeTorn;
 
     private Transaction(String transactionalId, int index) {
       this.transactionalId = transactionalId;
@@ -181,6 +224,10 @@ public final class TransactionHistory {
       return state == State.COMMIT_SEEN || state == State.COMMIT_ACKNOWLEDGED;
     }
 
+    private boolean mustBeVisible() {
+      return isCommitted() && !mayBeTorn;
+    }
+
     private void recordVisibility(String description) {
       if (state == State.COMMIT_SENT) {
         markCommitted(State.COMMIT_SEEN);
@@ -216,7 +263,7 @@ public final class TransactionHistory {
     public void recordResult(long offset) {
       synchronized (TransactionHistory.this) {
         String description = "offset=%d of %s".formatted(offset, position);
-        if (offset < minOffset) {
+        if (offset < minOffset && minOffset >= firstDurablePositionIndex) {
           Transaction missing = transactions.get((int) minOffset);
           missing.reportMissingWrite(description + " precedes that of " + missing);
         } else if (offset != NONE) {
@@ -287,16 +334,17 @@ public final class TransactionHistory {
 
     private void checkSkippedRecords() {
       NavigableMap<Long, SentRecord> stored = getRangeRecords(range);
+      long deletableEndOffset = deletableEndOffsetsByRange.getOrDefault(range, 0L);
       var lastOffsetByKey = new HashMap<Long, Long>();
       stored.values().stream()
           .filter(record -> record.transaction.isCommitted())
           .forEach(record -> lastOffsetByKey.put(record.key, record.offset));
       for (SentRecord record :
           stored.subMap(startOffset, isFinal ? Long.MAX_VALUE : nextOffset).values()) {
-        if (readIds.get(record.id)) {
+        if (readIds.get(record.id) || record.offset < deletableEndOffset) {
           continue;
         }
-        if (record.transaction.isCommitted()) {
+        if (record.transaction.mustBeVisible()) {
           if (record.key == NONE
               || lastOffsetByKey.getOrDefault(record.key, NONE) == record.offset) {
             record.transaction.reportMissingWrite(name + " skipped " + record);
@@ -306,10 +354,10 @@ public final class TransactionHistory {
         }
       }
       // A record whose offset nobody has learned may be below a start offset, or compacted.
-      if (isFinal && startOffset == 0) {
+      if (isFinal && startOffset == 0 && deletableEndOffset == 0) {
         records.stream()
             .filter(record -> record.offset == NONE && record.key == NONE)
-            .filter(record -> record.range.equals(range) && record.transaction.isCommitted())
+            .filter(record -> record.range.equals(range) && record.transaction.mustBeVisible())
             .forEach(record -> record.transaction.reportMissingWrite(name + " lacks " + record));
       }
     }

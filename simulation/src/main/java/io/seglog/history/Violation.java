@@ -38,6 +38,8 @@ public record Violation(Kind kind, String message) {
     HANGING_TRANSACTION,
     /** G4, G5, G6: an operation failed or stalled although no fault excuses that. */
     UNAVAILABLE,
+    /** A broker's accounted memory exceeds the bound that its settings give. */
+    UNBOUNDED_MEMORY,
     /** A process stopped, or an operation failed in a way that valid input must never cause. */
     UNEXPECTED_FAILURE
   }

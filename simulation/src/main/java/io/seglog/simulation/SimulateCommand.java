@@ -1,6 +1,7 @@
 package io.seglog.simulation;
 
 import io.seglog.runtime.simulated.Simulator;
+import io.seglog.simulation.coordinator.CombinedSimulation;
 import io.seglog.simulation.locality.LocalityCommand;
 import io.seglog.simulation.mutation.MutantClassLoader;
 import io.seglog.simulation.mutation.Mutation;
@@ -61,6 +62,12 @@ public final class SimulateCommand implements Callable<Integer> {
           "Skips the seeds whose scenario's name does not start with this, such as DoubleLoss.")
   String scenarioPrefix = "";
 
+  @Option(
+      names = "--combined",
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Runs the workload that combines transactions, cleanup, recoveries and limits.")
+  boolean usesCombinedWorkload;
+
   public static void main(String[] arguments) {
     System.setProperty(LOGGER_PROPERTY_PREFIX + "defaultLogLevel", "off");
     System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
@@ -70,7 +77,7 @@ public final class SimulateCommand implements Callable<Integer> {
   public Integer call() {
     var report = new RunReport(System.out);
     try (Stream<SimulationResult> results =
-        runSeeds(seed -> new Simulation(seed).runSimulation())) {
+        runSeeds(seed -> createSimulation(seed).runSimulation())) {
       results.forEach(report::addResult);
     }
     if (coverageRequested) {
@@ -89,6 +96,10 @@ public final class SimulateCommand implements Callable<Integer> {
               description = "Default: all of ${COMPLETION-CANDIDATES}.")
           @Nullable List<Mutation> mutations)
       throws IOException, ReflectiveOperationException {
+    if (usesCombinedWorkload) {
+      throw new CommandLine.ParameterException(
+          new CommandLine(this), "--combined does not apply to mutations");
+    }
     boolean allDetected = true;
     for (Mutation mutation : mutations == null ? List.of(Mutation.values()) : mutations) {
       try (var classLoader =
@@ -119,7 +130,7 @@ public final class SimulateCommand implements Callable<Integer> {
     System.setProperty(LOGGER_PROPERTY_PREFIX + "showThreadName", "false");
     System.setProperty(LOGGER_PROPERTY_PREFIX + "showDateTime", "false");
     System.setProperty(LOGGER_PROPERTY_PREFIX + "showShortLogName", "true");
-    var simulation = new Simulation(seed);
+    SeededSimulation simulation = createSimulation(seed);
     Simulator simulator = simulation.getSimulator();
     System.setErr(
         new PrintStream(System.out, true, StandardCharsets.UTF_8) {
@@ -143,6 +154,16 @@ public final class SimulateCommand implements Callable<Integer> {
     return result.violations().isEmpty() ? 0 : 1;
   }
 
+  private SeededSimulation createSimulation(long seed) {
+    return usesCombinedWorkload ? new CombinedSimulation(seed) : new Simulation(seed);
+  }
+
+  private String getScenarioName(long seed) {
+    return usesCombinedWorkload
+        ? CombinedSimulation.getScenarioName(seed)
+        : Simulation.getScenarioName(seed);
+  }
+
   /** Runs the seeds in parallel, and returns results in seed order. Closing cancels the rest. */
   private <T> Stream<T> runSeeds(LongFunction<T> runner) {
     if (seedCount < 1 || threadCount < 1) {
@@ -153,7 +174,7 @@ public final class SimulateCommand implements Callable<Integer> {
     ExecutorService executor = Executors.newFixedThreadPool(threadCount);
     Queue<CompletableFuture<T>> results = new ArrayDeque<>();
     LongStream.range(firstSeed, firstSeed + seedCount)
-        .filter(seed -> Simulation.getScenarioName(seed).startsWith(scenarioPrefix))
+        .filter(seed -> getScenarioName(seed).startsWith(scenarioPrefix))
         .forEach(
             seed -> results.add(CompletableFuture.supplyAsync(() -> runner.apply(seed), executor)));
     return Stream.generate(() -> results.remove().join())

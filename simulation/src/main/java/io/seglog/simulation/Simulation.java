@@ -16,7 +16,6 @@ import io.seglog.simulation.workload.Workload;
 import io.seglog.simulation.workload.WorkloadTopic;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -27,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * One seed: starts a cluster and a workload, runs rounds of a {@link Scenario}, requires the
  * cluster to heal after each, and finally reads everything back.
  */
-public final class Simulation {
+public final class Simulation implements SeededSimulation {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(2);
@@ -82,10 +81,12 @@ public final class Simulation {
         .getSimpleName();
   }
 
+  @Override
   public Simulator getSimulator() {
     return simulator;
   }
 
+  @Override
   public SimulationResult runSimulation() {
     try {
       startCluster();
@@ -105,24 +106,7 @@ public final class Simulation {
         history.addViolation(e);
       }
     }
-    Map<String, Long> counters = cluster.sumCounters();
-    if (counters.getOrDefault("shard_replica_failures", 0L) > 0) {
-      history.addViolation(
-          Violation.Kind.UNEXPECTED_FAILURE, "an exception stopped a shard replica");
-    }
-    String description =
-        "%s, %d brokers, %d shards"
-            .formatted(
-                scenario.getClass().getSimpleName(),
-                cluster.getProfile().brokerCount(),
-                cluster.getProfile().shardCount());
-    return new SimulationResult(
-        seed,
-        description,
-        history.getViolations(),
-        simulator.getTraceHash(),
-        Duration.ofNanos(simulator.getNanoTime()),
-        counters);
+    return SimulationResult.collectResult(seed, scenario.getClass().getSimpleName(), cluster);
   }
 
   private void startCluster() {

@@ -1,6 +1,7 @@
 package io.seglog.simulation;
 
 import io.seglog.history.Violation;
+import io.seglog.simulation.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -17,4 +18,29 @@ public record SimulationResult(
     List<Violation> violations,
     long traceHash,
     Duration virtualTime,
-    Map<String, Long> counters) {}
+    Map<String, Long> counters) {
+
+  /** Collects the result of a finished seed, and checks that no shard replica has failed. */
+  public static SimulationResult collectResult(
+      long seed, String scenarioName, SimulatedCluster cluster) {
+    Map<String, Long> counters = cluster.sumCounters();
+    if (counters.getOrDefault("shard_replica_failures", 0L) > 0) {
+      cluster
+          .getHistory()
+          .addViolation(Violation.Kind.UNEXPECTED_FAILURE, "an exception stopped a shard replica");
+    }
+    String description =
+        "%s, %d brokers, %d shards"
+            .formatted(
+                scenarioName,
+                cluster.getProfile().brokerCount(),
+                cluster.getProfile().shardCount());
+    return new SimulationResult(
+        seed,
+        description,
+        cluster.getHistory().getViolations(),
+        cluster.getSimulator().getTraceHash(),
+        Duration.ofNanos(cluster.getNanoTime()),
+        counters);
+  }
+}

@@ -51,7 +51,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A simulated cluster with topics of one range, and a Kafka client's view of their contents. */
 final class TransactionCluster {
-  static final String GROUP = "group";
+  static final String GROUP = TransactionRequests.DEFAULT_GROUP;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   final RegisterCluster shards;
@@ -186,20 +186,10 @@ final class TransactionCluster {
         .getFirst();
   }
 
-  static OffsetFetchRequestData createOffsetFetch(String topic, boolean requiresStable) {
-    return new OffsetFetchRequestData()
-        .setGroupId(GROUP)
-        .setRequireStable(requiresStable)
-        .setTopics(
-            List.of(
-                new OffsetFetchRequestData.OffsetFetchRequestTopic()
-                    .setName(topic)
-                    .setPartitionIndexes(List.of(0))));
-  }
-
   /** Returns the group's offset, or nothing if it is unstable. */
   Optional<Long> fetchOffset(String topic, boolean requiresStable) {
-    OffsetFetchRequestData request = createOffsetFetch(topic, requiresStable);
+    OffsetFetchRequestData request =
+        TransactionRequests.createOffsetFetch(GROUP, topic, requiresStable);
     var partition =
         retryUntilPresent(() ->
                 Optional.of((OffsetFetchResponseData) callOnce(drawBroker(), request, 7))

@@ -34,6 +34,7 @@ final class KafkaRoute {
   private @Nullable SimulatedKafkaClient connection;
   private int preferredBrokerId = -1;
   private int connectedBrokerId;
+  private @Nullable ApiMessage lastRefusal;
 
   KafkaRoute(
       SimulatedCluster cluster,
@@ -45,6 +46,11 @@ final class KafkaRoute {
     this.softwareName = softwareName;
     this.disturbanceProbability = disturbanceProbability;
     sampler = cluster.getSampler();
+  }
+
+  @Override
+  public String toString() {
+    return "brokerId=%d, lastRefusal=%s".formatted(connectedBrokerId, lastRefusal);
   }
 
   /** Sends the next request to {@code brokerId} or, if that is not ready, to any broker. */
@@ -79,6 +85,7 @@ final class KafkaRoute {
           retry,
           response -> {
             Errors error = errorReader.apply(response);
+            lastRefusal = error == Errors.NONE ? null : response;
             if (!(error.exception() instanceof RetriableException)) {
               callback.accept(response);
               return;
@@ -112,7 +119,7 @@ final class KafkaRoute {
 
   private static int findLeaderHint(ApiMessage response) {
     return response instanceof ProduceResponseData produced
-        ? ProducerRequests.getPartitionResponse(produced).currentLeader().leaderId()
+        ? TransactionRequests.getPartitionResponse(produced).currentLeader().leaderId()
         : -1;
   }
 

@@ -7,7 +7,6 @@ import io.seglog.runtime.Environment;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedCluster;
-import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,15 +15,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
-import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Commits, aborts and abandons random transactions, and records them in the history. */
-final class RandomProducer extends ProducerRequests {
+final class RandomProducer extends TransactionRequests {
   static final int KEY_COUNT = 8;
 
   /** A late InitProducerId, a timeout or a recreated topic causes these. */
@@ -36,17 +36,19 @@ final class RandomProducer extends ProducerRequests {
   private final Sampler sampler;
   private final TransactionHistory history;
   private final Environment environment;
-  private final String offsetTopic;
+  private final GroupPosition position;
   private final double disturbanceProbability;
   private final double abortProbability;
   private final Map<String, KafkaRoute> routesByTarget = new HashMap<>();
-  private String activity = "initializes";
+  private Supplier<String> activity = () -> "initializes";
   private boolean isStopped;
+  private boolean isEnding;
 
-  RandomProducer(TransactionWorkload workload, String offsetTopic, Protocol protocol) {
-    super(offsetTopic + "-" + protocol, protocol);
+  RandomProducer(
+      TransactionWorkload workload, String id, GroupPosition position, boolean usesVersion2) {
+    super(id, position.groupId(), usesVersion2);
     this.workload = workload;
-    this.offsetTopic = offsetTopic;
+    this.position = position;
     cluster = workload.cluster;
     sampler = cluster.getSampler();
     history = cluster.getHistory().getTransactions();
@@ -57,24 +59,25 @@ final class RandomProducer extends ProducerRequests {
   }
 
   Optional<String> findRunningOperation() {
-    return isStopped ? Optional.empty() : Optional.of("producer " + id + " " + activity);
+    return isStopped ? Optional.empty() : Optional.of("producer " + id + " " + activity.get());
+  }
+
+  Optional<String> findMissingId() {
+    return findRunningOperation().filter(_ -> producerId < 0);
+  }
+
+  Optional<String> findUnansweredEnd() {
+    return findRunningOperation().filter(_ -> isEnding);
+  }
+
+  GroupPosition getPosition() {
+    return position;
   }
 
   /** Checks the group's offset, and then runs {@code callback}. */
   void fetchPosition(Runnable callback) {
-    activity = "fetches its offset";
-    TransactionHistory.PositionFetch fetch = history.beginPositionFetch(offsetTopic);
-    getRoute("group")
-        .callApi(
-            TransactionCluster.createOffsetFetch(offsetTopic, /* requiresStable= */ true),
-            7,
-            RandomProducer::readFetchError,
-            response -> {
-              if (checkError(readFetchError(response), response)) {
-                fetch.recordResult(getPosition(response).committedOffset());
-              }
-              callback.run();
-            });
+    activity = () -> "fetches its offset with " + getRoute("group");
+    position.fetchOffset(cluster, getRoute("group"), GroupPosition.FetchMode.STABLE, callback);
   }
 
   private void initializeProducer() {
@@ -111,10 +114,11 @@ final class RandomProducer extends ProducerRequests {
       writePosition(transaction);
       return;
     }
-    String topic = sampler.drawElement(TransactionWorkload.TOPICS);
+    TransactionTopic target = sampler.drawElement(workload.topics);
+    String topic = target.name;
     Runnable produce =
         () -> {
-          TransactionWorkload.Value value = workload.addRecord(transaction, topic);
+          TransactionWorkload.Value value = workload.addRecord(transaction, target);
           if (sampler.drawBoolean(disturbanceProbability)) {
             // As librdkafka does, it gives the sequence to its next batch, in the same epoch.
             getRoute(topic)
@@ -128,14 +132,12 @@ final class RandomProducer extends ProducerRequests {
               getProduceVersion(),
               response -> {
                 advanceSequence(topic);
-                workload.recordOffset(
-                    topic,
-                    value,
-                    getPartitionResponse((ProduceResponseData) response).baseOffset());
+                target.recordOffset(
+                    value, getPartitionResponse((ProduceResponseData) response).baseOffset());
                 scheduleStep(() -> writeRecords(transaction, count - 1, addedTopics));
               });
         };
-    if (protocol == Protocol.VERSION_1 && addedTopics.add(topic)) {
+    if (!usesVersion2 && addedTopics.add(topic)) {
       callApi("coordinator", createAddPartitionRequest(topic), 3, _ -> produce.run());
     } else {
       produce.run();
@@ -147,12 +149,12 @@ final class RandomProducer extends ProducerRequests {
         () ->
             callApi(
                 "group",
-                createOffsetRequest(offsetTopic, transaction.addPosition(offsetTopic)),
+                createOffsetRequest(position.topic(), transaction.addPosition(position.toString())),
                 getEndVersion(),
                 _ -> endTransaction(transaction));
     if (sampler.drawBoolean(0.6)) {
       endTransaction(transaction);
-    } else if (protocol == Protocol.VERSION_1) {
+    } else if (!usesVersion2) {
       callApi("coordinator", createAddGroupRequest(), 3, _ -> commitOffset.run());
     } else {
       commitOffset.run();
@@ -181,7 +183,7 @@ final class RandomProducer extends ProducerRequests {
           } else {
             transaction.recordAbort();
           }
-          if (protocol == Protocol.VERSION_2) {
+          if (usesVersion2) {
             var identity = (EndTxnResponseData) response;
             setIdentity(identity.producerId(), identity.producerEpoch());
           }
@@ -196,14 +198,16 @@ final class RandomProducer extends ProducerRequests {
   /** After an error, the producer initializes again instead of running {@code onSuccess}. */
   private void callApi(
       String target, ApiMessage request, int version, Consumer<ApiMessage> onSuccess) {
-    activity = "sends " + request + " to " + target;
+    activity = () -> "sends %s to %s with %s".formatted(request, target, getRoute(target));
+    isEnding = request instanceof EndTxnRequestData;
     getRoute(target)
         .callApi(
             request,
             version,
-            ProducerRequests::readError,
+            TransactionRequests::readError,
             response -> {
-              if (checkError(readError(response), response)) {
+              isEnding = false;
+              if (checkError(readError(response))) {
                 onSuccess.accept(response);
               } else {
                 scheduleStep(this::initializeProducer);
@@ -211,14 +215,16 @@ final class RandomProducer extends ProducerRequests {
             });
   }
 
-  private boolean checkError(Errors error, ApiMessage response) {
+  private boolean checkError(Errors error) {
     cluster.countEvent("transaction_response_" + error);
-    if (error != Errors.NONE && !EXPECTED_ERRORS.contains(error)) {
+    if (error != Errors.NONE
+        && !EXPECTED_ERRORS.contains(error)
+        && !workload.excusedErrors.contains(error)) {
       cluster
           .getHistory()
           .addViolation(
               Violation.Kind.UNEXPECTED_FAILURE,
-              "producer %s %s, and gets %s: %s".formatted(id, activity, error, response));
+              "producer %s %s, and gets %s".formatted(id, activity.get(), error));
     }
     return error == Errors.NONE;
   }
@@ -233,15 +239,5 @@ final class RandomProducer extends ProducerRequests {
         _ ->
             new KafkaRoute(
                 cluster, environment, SimulatedKafkaClient.JAVA, disturbanceProbability));
-  }
-
-  private static OffsetFetchResponseData.OffsetFetchResponsePartition getPosition(
-      ApiMessage response) {
-    return ((OffsetFetchResponseData) response).topics().getFirst().partitions().getFirst();
-  }
-
-  private static Errors readFetchError(ApiMessage response) {
-    short errorCode = ((OffsetFetchResponseData) response).errorCode();
-    return Errors.forCode(errorCode != 0 ? errorCode : getPosition(response).errorCode());
   }
 }

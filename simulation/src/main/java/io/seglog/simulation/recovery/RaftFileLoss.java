@@ -32,4 +32,21 @@ public final class RaftFileLoss {
       broker.startIfStopped();
     }
   }
+
+  /** Restarts {@code brokers} without the snapshot of one shard, which makes its log useless. */
+  public static void deleteSnapshots(List<SimulatedBroker> brokers, int shardId) {
+    brokers.forEach(broker -> broker.getMachine().killProcess());
+    String path = "raft/snapshot-" + shardId;
+    for (SimulatedBroker broker : brokers) {
+      SimulatedDisk disk = broker.getMachine().getDisk();
+      try {
+        if (disk.listFiles().contains(path)) {
+          disk.deleteFile(path);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      broker.startIfStopped();
+    }
+  }
 }

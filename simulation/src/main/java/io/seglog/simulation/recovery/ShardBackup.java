@@ -70,7 +70,7 @@ public record ShardBackup(
   public ShardGeneration recoverShard(ShardInfo shard) {
     for (int pollCount = 0; ; pollCount++) {
       Result<RecoverShardResponse> result = requestRecovery(shard);
-      if (RecoveryFixture.isComplete(result)) {
+      if (result.isSuccess() && result.getValue().hasGeneration()) {
         return result.getValue().getGeneration();
       }
       if (pollCount == MAX_POLL_COUNT) {

@@ -1,7 +1,5 @@
 package io.seglog.simulation;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.seglog.protocol.message.BrokerInfo;
@@ -178,7 +176,9 @@ public final class SimulatedKafkaClient implements ConnectionHandler {
     }
     ByteBuffer bytes = ByteBuffer.wrap(ByteBufUtil.getBytes(frame));
     responses.add(AbstractResponse.parseResponse(bytes, pendingHeaders.remove()).data());
-    assertThat(bytes.remaining()).as("bytes after the response").isZero();
+    if (bytes.hasRemaining()) {
+      throw new AssertionError(bytes.remaining() + " unexpected bytes follow the response");
+    }
     decodingListener.run();
   }
 

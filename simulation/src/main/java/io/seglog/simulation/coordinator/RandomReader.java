@@ -38,17 +38,19 @@ abstract sealed class RandomReader {
   final SimulatedCluster cluster;
   final Sampler sampler;
   final ClientContext client;
+  final TransactionTopic topic;
   final TopicRange range;
   final Isolation isolation;
   private TransactionHistory.@Nullable Reader pass;
 
-  RandomReader(TransactionWorkload workload, String topic, Isolation isolation) {
+  RandomReader(TransactionWorkload workload, TransactionTopic topic, Isolation isolation) {
     this.workload = workload;
     this.isolation = isolation;
     cluster = workload.cluster;
     sampler = cluster.getSampler();
     client = sampler.drawElement(workload.readerClients);
-    range = new TopicRange(topic, 0);
+    this.topic = topic;
+    range = topic.getRange();
   }
 
   /** Describes the reader if it knows that it is below {@code endOffset}. */
@@ -60,13 +62,18 @@ abstract sealed class RandomReader {
     }
   }
 
+  /** The pass must also read the records below {@code startOffset} that nothing may delete. */
   void startPass(long startOffset) {
-    if (!range.topic().equals(TransactionWorkload.RECREATED_TOPIC)) {
+    if (!topic.isRecreated()) {
       pass =
           cluster
               .getHistory()
               .getTransactions()
-              .openReader(toString(), range.topic(), isolation, startOffset);
+              .openReader(
+                  toString(),
+                  range.topic(),
+                  isolation,
+                  Math.min(startOffset, topic.findDeletableEndOffset()));
     }
   }
 
@@ -96,7 +103,7 @@ abstract sealed class RandomReader {
     private long nextOffset = -1;
     private String lastResponse = "";
 
-    KafkaReader(TransactionWorkload workload, String topic, Isolation isolation) {
+    KafkaReader(TransactionWorkload workload, TransactionTopic topic, Isolation isolation) {
       super(workload, topic, isolation);
       rewindReader();
     }
@@ -175,7 +182,7 @@ abstract sealed class RandomReader {
     private final ConsumerCore consumer =
         new ConsumerCore(client, ConsumerConfig.DEFAULT.withIsolation(isolation), this);
 
-    NativeReader(TransactionWorkload workload, String topic, Isolation isolation) {
+    NativeReader(TransactionWorkload workload, TransactionTopic topic, Isolation isolation) {
       super(workload, topic, isolation);
       rewindReader();
       workload.repeatAction(1000, 20_000, this::rewindReader);
@@ -198,8 +205,7 @@ abstract sealed class RandomReader {
 
     @Override
     public void onFailure(TopicRange source, Failure failure) {
-      if (failure.getCode() != ErrorCode.OFFSET_OUT_OF_RANGE
-          && !range.topic().equals(TransactionWorkload.RECREATED_TOPIC)) {
+      if (failure.getCode() != ErrorCode.OFFSET_OUT_OF_RANGE && !topic.isRecreated()) {
         cluster
             .getHistory()
             .addViolation(Violation.Kind.UNEXPECTED_FAILURE, this + " gets " + failure);

@@ -16,23 +16,21 @@ import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.simulation.cluster.Sampler;
 import io.seglog.simulation.cluster.SimulatedCluster;
-import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Transactional and plain producers, readers and an administrator on topics of one range. */
 final class TransactionWorkload {
-  static final String RECREATED_TOPIC = "recreated";
-  static final List<String> TOPICS =
-      List.of("permanent", "compacted", "trimmed", "expiring", RECREATED_TOPIC);
+  private static final int PRODUCER_COUNT = 4;
 
   /** A record's value, whose prefix is the record's key. */
-  record Value(long key, long recordId) {
+  record Value(long key, long recordId, long sendNanos) {
     static long parseRecordId(ByteBuffer bytes) {
       return Long.parseLong(StandardCharsets.UTF_8.decode(bytes).toString().split("=", 2)[1]);
     }
@@ -44,18 +42,27 @@ final class TransactionWorkload {
   }
 
   final SimulatedCluster cluster;
+  final List<TransactionTopic> topics;
   final List<ClientContext> readerClients = new ArrayList<>();
   final List<RandomProducer> producers = new ArrayList<>();
   final List<RandomReader> readers = new ArrayList<>();
   final AdminCore admin;
+
+  /** The final errors that producers may get after what has happened to the cluster. */
+  final Set<Errors> excusedErrors = EnumSet.noneOf(Errors.class);
+
   boolean isRunning = true;
 
   private final Sampler sampler;
   private final TransactionHistory history;
   private final ProducerCore plainProducer;
 
-  TransactionWorkload(SimulatedCluster cluster) {
+  /** At least one of {@code topics} must not be recreated, to hold the groups' offsets. */
+  TransactionWorkload(SimulatedCluster cluster, List<TransactionTopic> topics) {
     this.cluster = cluster;
+    this.topics = topics;
+    cluster.setClockJumpListener(
+        brokerId -> topics.forEach(topic -> topic.recordClockJump(brokerId)));
     sampler = cluster.getSampler();
     history = cluster.getHistory().getTransactions();
     ClientContext client = cluster.addClient(Duration.ofSeconds(10));
@@ -64,28 +71,41 @@ final class TransactionWorkload {
     for (String datacenter : List.of("", "dc0", "dc1")) {
       readerClients.add(cluster.addClient(Duration.ofSeconds(10), datacenter));
     }
-    for (String topic : TOPICS) {
+    for (TransactionTopic topic : topics) {
       cluster
           .getSimulator()
           .<Boolean>awaitResult(done -> createTopic(topic, () -> done.accept(true)));
     }
-    for (int index = 0; index < 4; index++) {
+    List<TransactionTopic> offsetTopics =
+        topics.stream().filter(topic -> !topic.isRecreated()).toList();
+    for (int index = 0; index < PRODUCER_COUNT; index++) {
+      // Each producer is the only writer of its position.
+      String suffix = index < offsetTopics.size() ? "" : "-" + index / offsetTopics.size();
+      var position =
+          new GroupPosition(
+              TransactionRequests.DEFAULT_GROUP + suffix,
+              offsetTopics.get(index % offsetTopics.size()).name);
+      int version = 1 + index % 2;
       producers.add(
           new RandomProducer(
-              this, TOPICS.get(index), index % 2 == 0 ? Protocol.VERSION_1 : Protocol.VERSION_2));
+              this, position.topic() + "-VERSION_" + version + suffix, position, version == 2));
     }
     addReaders();
     repeatAction(10, 3000, this::sendPlainRecord);
-    repeatAction(300, 8000, this::trimTopic);
-    repeatAction(
-        2000,
-        20_000,
-        () -> admin.deleteTopic(RECREATED_TOPIC, _ -> createTopic(RECREATED_TOPIC, () -> {})));
+    for (TransactionTopic topic : topics) {
+      if (topic.hasFeature(TransactionTopic.Feature.TRIMMED)) {
+        repeatAction(300, 8000, () -> trimTopic(topic));
+      }
+      if (topic.isRecreated()) {
+        repeatAction(
+            2000, 20_000, () -> admin.deleteTopic(topic.name, _ -> createTopic(topic, () -> {})));
+      }
+    }
   }
 
   /** Starts further readers at the start of every topic. */
   void addReaders() {
-    for (String topic : TOPICS) {
+    for (TransactionTopic topic : topics) {
       readers.add(new RandomReader.KafkaReader(this, topic, Isolation.READ_COMMITTED));
       readers.add(new RandomReader.NativeReader(this, topic, Isolation.READ_COMMITTED));
       readers.add(
@@ -95,18 +115,12 @@ final class TransactionWorkload {
     }
   }
 
-  Value addRecord(Transaction transaction, String topic) {
+  Value addRecord(Transaction transaction, TransactionTopic topic) {
     long key =
-        topic.equals("compacted")
+        topic.hasFeature(TransactionTopic.Feature.COMPACTED)
             ? sampler.drawInteger(1, RandomProducer.KEY_COUNT)
             : TransactionHistory.NONE;
-    return new Value(key, transaction.addRecord(topic, key));
-  }
-
-  void recordOffset(String topic, Value value, long offset) {
-    if (offset >= 0 && !topic.equals(RECREATED_TOPIC)) {
-      history.recordOffset(value.recordId(), offset);
-    }
+    return new Value(key, transaction.addRecord(topic.name, key), cluster.getNanoTime());
   }
 
   void repeatAction(double minMillis, double maxMillis, Runnable action) {
@@ -120,20 +134,11 @@ final class TransactionWorkload {
         });
   }
 
-  void createTopic(String topic, Runnable callback) {
-    var config = new TreeMap<String, String>();
-    config.put("segment.bytes", Long.toString(sampler.drawLogUniform(100, 100_000)));
-    config.put("retention.ms", topic.equals("expiring") ? "3000" : "-1");
-    if (topic.equals("expiring") || sampler.drawBoolean(0.5)) {
-      config.put("segment.ms", Long.toString(sampler.drawLogUniform(1000, 10_000)));
-    }
-    if (topic.equals("compacted")) {
-      config.putAll(Map.of("cleanup.policy", "compact", "min.cleanable.dirty.ratio", "0"));
-    }
+  void createTopic(TransactionTopic topic, Runnable callback) {
     admin.createTopic(
-        topic,
+        topic.name,
         1,
-        config,
+        topic.drawConfig(),
         result -> {
           if (result.isSuccess() || result.hasErrorCode(ErrorCode.TOPIC_EXISTS)) {
             callback.run();
@@ -145,19 +150,19 @@ final class TransactionWorkload {
 
   /** A plain record is a transaction that commits when it is stored. */
   private void sendPlainRecord() {
-    String topic = sampler.drawElement(TOPICS);
-    Transaction transaction = history.beginTransaction("none");
+    TransactionTopic topic = sampler.drawElement(topics);
+    Transaction transaction = history.beginTransaction(TransactionHistory.NO_TRANSACTIONAL_ID);
     Value value = addRecord(transaction, topic);
     transaction.beginCommit();
     plainProducer.send(
         ProducerRecord.of(
-            topic,
+            topic.name,
             Long.toString(value.key()).getBytes(StandardCharsets.UTF_8),
             value.toString().getBytes(StandardCharsets.UTF_8)),
         new SendCallback() {
           @Override
           public void onAcknowledged(RangeId rangeId, long offset) {
-            recordOffset(topic, value, offset);
+            topic.recordOffset(value, offset);
             transaction.recordCommit();
           }
 
@@ -166,8 +171,8 @@ final class TransactionWorkload {
         });
   }
 
-  private void trimTopic() {
-    var range = new TopicRange("trimmed", 0);
+  private void trimTopic(TransactionTopic topic) {
+    TopicRange range = topic.getRange();
     admin.findOffset(
         range,
         ClientMethods.LATEST_TIMESTAMP,
@@ -175,6 +180,7 @@ final class TransactionWorkload {
         end -> {
           if (end.isSuccess()) {
             long offset = end.getValue().getOffset() - sampler.drawLogUniform(1, 200) + 1;
+            topic.recordTrim(offset);
             admin.trimRange(range, Math.max(0, offset), _ -> {});
           }
         });
