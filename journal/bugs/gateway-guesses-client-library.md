@@ -15,8 +15,11 @@ Java 2.3 has the versions of KafkaJS, so the broker skipped a batch that was in 
 | A checksum for each retained batch in the producer state | It also decides if the original is removed, but adds 20 bytes per producer to every seal and checkpoint. Not built. |
 | Refusing every retry whose original is removed | It fails valid retries of aiokafka and Java after a trim, which 0.4 acknowledged. |
 
+The first version also compared the batches of sarama, which renews timestamps in a retry. The model-run check of clients then had `UNKNOWN_SERVER_ERROR` for stored records after 4 of 6 kills.
+Its batches have no maximum timestamp, which now exempts them. A release of sarama that writes the field, with a `Version` below 2.1 and no timestamps from the application, would still get the error.
+
 **Remains:** kafka-python 2.2 writes the bytes of KafkaJS, so it shares [the equal send](../gateway-produce.md#what-no-broker-can-prevent). A reused sequence counts as a retry if its original was removed before a leader change, and the application sets timestamps that do not rise.
 
-**Cost:** The idempotent batches of aiokafka, kafka-python 2.3, old Java and old sarama are now decompressed and hashed, like those of KafkaJS. That was not timed. `ForwardAppend` has one more field.
+**Cost:** The idempotent batches of aiokafka, kafka-python 2.3 and old Java are now decompressed and hashed, like those of KafkaJS. That was not timed. `ForwardAppend` has one more field.
 
 **Test:** Twelve of the 20 cases of `GatewaySequenceTest` failed without the fix. `GatewayProduceTest` now builds its batches with the leader epoch of KafkaJS.

@@ -247,33 +247,22 @@ public final class GroupService {
         callback);
   }
 
-  /**
-   * As {@link LocalGroupListing}. Fails if a group may be missing, or unless the caller {@code
-   * mergesByName}, if another broker also lists one.
-   */
-  public void listLocalGroups(boolean mergesByName, Consumer<Result<List<GroupSummary>>> callback) {
+  /** As {@link LocalGroupListing}. Fails if a group may be missing. */
+  public void listLocalGroups(
+      boolean retriesSingleBrokers, Consumer<Result<List<GroupSummary>>> callback) {
     // Without a complete member table, this broker would select no group.
     if (!locator.isJoined().getAsBoolean()) {
       callback.accept(
           Result.ofFailure(ErrorCode.COORDINATOR_LOADING, "the broker is joining the cluster"));
       return;
     }
-    long periodNanos = mergesByName ? MAX_RETRIED_LISTING_NANOS : MAX_LISTING_NANOS;
-    listingLimiter.<Result<List<GroupSummary>>>submitTask(
+    long periodNanos = retriesSingleBrokers ? MAX_RETRIED_LISTING_NANOS : MAX_LISTING_NANOS;
+    listingLimiter.submitTask(
         done ->
             new LocalGroupListing(
                     locator, listMethod, describeMethod, history.selectRecentGroups(periodNanos))
                 .listGroups(coordinator.listGroups(), shards, done),
-        result -> callback.accept(mergesByName ? result : result.flatMap(this::checkAllLocal)));
-  }
-
-  private Result<List<GroupSummary>> checkAllLocal(List<GroupSummary> groups) {
-    return groups.stream()
-            .map(GroupSummary::getGroup)
-            .allMatch(name ->
-                coordinator.holdsGroup(name) || locator.checkLocalCoordinator(name).isSuccess())
-        ? Result.ofValue(groups)
-        : Result.ofFailure(ErrorCode.COORDINATOR_LOADING, "a group is changing its coordinator");
+        callback);
   }
 
   private <Q extends MessageLite, R extends MessageLite> CoordinatorMethod<Q, R> registerMethod(

@@ -77,7 +77,6 @@ record GroupAdminHandler(GroupService groups) {
   /** Lists only this coordinator's groups, because clients combine the answers of all brokers. */
   void listGroups(
       ClientProfile profile, ListGroupsRequest request, Consumer<Result<ApiMessage>> callback) {
-    // The one library that repeats the request for single brokers also merges the groups by name.
     groups.listLocalGroups(
         profile.repeatsAdminRequests(),
         result ->

@@ -105,6 +105,18 @@ final class PartitionAppend {
     return createView().isTransactional();
   }
 
+  /**
+   * Returns whether the batch has timestamps but no maximum, as only sarama writes it. The
+   * validation corrects that field.
+   */
+  boolean omitsMaxTimestamp() {
+    if (batch.readableBytes() < BatchView.HEADER_SIZE_BYTES) {
+      return false;
+    }
+    BatchView view = createView();
+    return view.getMaxTimestamp() < 0 && view.getBaseTimestamp() >= 0;
+  }
+
   /** Reads a valid batch, before its leader has replaced the producer's value. */
   int readLeaderEpoch() {
     return createView().getLeaderEpoch();

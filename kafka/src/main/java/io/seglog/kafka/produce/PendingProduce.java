@@ -158,17 +158,18 @@ final class PendingProduce {
     return expectsResponse() && responder.isClosed();
   }
 
-  /** Takes note of an append whose batch is valid. */
-  void addValidBatch(PartitionAppend append) {
+  /** sarama never reuses a sequence, and renews the timestamps of a retry. */
+  void addValidBatch(PartitionAppend append, boolean isFromSarama) {
+    boolean comparesRecords = mayReuseSequences() && !isFromSarama;
     BatchSequence sequence = append.readSequence();
     mayBeKafkaJs =
-        mayReuseSequences() && profile.mayBeKafkaJs(call.getRequest(), append.readLeaderEpoch());
+        comparesRecords && profile.mayBeKafkaJs(call.getRequest(), append.readLeaderEpoch());
     if (append.isTransactional()) {
       addTransactionalBatch(append, sequence);
     }
     if (sequence != null) {
       producerId = sequence.producerId();
-      if (mayReuseSequences()) {
+      if (comparesRecords) {
         append.computeDigest(/* includesTimestamps= */ !mayBeKafkaJs);
       }
     }

@@ -68,14 +68,13 @@ class GroupListingTest {
     assertThat(((ListGroupsResponseData) client.awaitResponse().orElseThrow()).groups()).hasSize(1);
   }
 
-  /** librdkafka would report the group twice if both coordinators listed it. */
+  /** librdkafka can discard one broker's error, together with all groups of that broker. */
   @Test
-  void refusesListingOfLibrdkafkaRightAfterMove() {
+  void listsMovedGroupAtFormerCoordinatorForLibrdkafka() {
     startMember();
     SimulatedBroker formerCoordinator = cluster.drainCoordinator();
 
-    assertThat(Errors.forCode(requestListing(formerCoordinator, "librdkafka").errorCode()))
-        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+    assertThat(listGroups(formerCoordinator, "librdkafka")).containsExactly(STABLE_GROUP);
 
     cluster.simulator.runFor(Duration.ofSeconds(5));
     assertThat(listGroups(formerCoordinator, "librdkafka")).isEmpty();

@@ -12,6 +12,7 @@ import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,6 +102,20 @@ class GatewaySequenceTest {
         .isEqualTo(Errors.UNKNOWN_SERVER_ERROR);
     requireOffset(1, createBatch(0, "on", 1002));
     assertThat(readValues()).containsExactly("on", "on");
+  }
+
+  /** sarama stamps a record without a timestamp anew for each attempt. */
+  @Test
+  void acknowledgesSaramaRetryWithRenewedTimestamp() {
+    requireOffset(1, omitMaxTimestamp(createBatch(1, "off", 1001)));
+    connectToGateway();
+    requireOffset(1, omitMaxTimestamp(createBatch(1, "off", 1002)));
+    assertThat(readValues()).containsExactly("on", "off");
+  }
+
+  private static MemoryRecords omitMaxTimestamp(MemoryRecords records) {
+    records.batches().iterator().next().setMaxTimestamp(TimestampType.CREATE_TIME, -1);
+    return records;
   }
 
   private MemoryRecords createBatch(int sequence, String value, long timestamp) {
