@@ -51,6 +51,7 @@ Each file records one decision or check: the problem, the options with their num
 - [The clock of retention](shard-clock.md)
 - [Connections to shard leaders, and the stampede](shard-relays.md)
 - [Shard recovery](shard-recovery.md)
+- [Which entries of a survivor's log a recovery applies](unproven-commands.md)
 - [Shard backups, and the number of a rebuilt transaction](shard-backup.md)
 - [Shard splits](shard-splits.md)
 - [Replicated registers](registers.md)
@@ -138,6 +139,7 @@ Each file records one decision or check: the problem, the options with their num
 - [The promise audit](promise-audit.md)
 - [Where the documents promised less than the requirements, or contradicted each other](promise-gaps.md)
 - [Each promise, as the model-run checks found it](promises-checked.md)
+- [Losses that stay, and the histories behind them](indistinguishable-histories.md)
 - [The last checks of 0.3](final-checks-of-0.3.md)
 - [The last checks of 0.4](final-checks-of-0.4.md)
 - [The known defects of release 0.1, and their tests](known-defects-of-0.1.md)

@@ -16,6 +16,8 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A kill during the first start after a restore made torn replicas count as complete](backup-killed-first-start-trusts-rebuilt-index.md)
 - [A backup whose catalog page is newer than its root counts absent data as complete](backup-newer-catalog-page-counts-as-complete.md)
 - [A file that was recycled during a backup has frames of a future log file](backup-recycled-file-has-future-frames.md)
+- [A briefly unreadable sector drops a record's last copy](bad-sector-drops-last-copy.md)
+- [A version 1 batch without AddPartitionsToTxn joins the previous transaction](batch-without-addition-joins-previous-transaction.md)
 - [A completed decommission can exit with 75](broker-decommission-via-target-fails.md)
 - [A sarama producer with acks=0 blocked a decommission](broker3-acks0-blocks-decommission.md)
 - [Medium Kafka frames starve the larger frames of their principal](burst-large-frames-starve.md)
@@ -30,12 +32,16 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [Refused connections stayed in the quota of their principal](client-connection-quota-leak.md)
 - [`bufferBytes` did not bound a consumer](client-consumer-buffer-unbounded.md)
 - [Requests for a dead shard delayed a native client's other requests](client-dead-shard-fills-request-window.md)
+- [A restart of all brokers rebalanced classic Java groups](client-full-restart-rebalances-classic-java.md)
 - [One tenant stopped all topic creation on a shard](client-future-issue-time-blocks-creates.md)
 - [A group committed a start offset beyond the end](client-group-commits-invalid-start.md)
 - [A group with `LATEST` skipped its first uncommitted records](client-latest-skips-unprocessed.md)
 - [A lowered `max.message.bytes` failed small records](client-lowered-batch-limit-fails-records.md)
 - [One native request exhausted the heap](client-native-request-exhausts-heap.md)
 - [One OffsetFetch request exhausted the heap](client-offset-fetch-exhausts-heap.md)
+- [An initial offset ignored an offset reset marker and a trim](client-only-uncommitted-skips-recreated-topic.md)
+- [Pattern subscriptions lost their topics in a shard outage](client-pattern-group-skips-long-shard-outage.md)
+- [A member's commit that waited in a paused broker replaced its later one](client-paused-broker-replays-member-commit.md)
 - [A broker whose authority was removed kept receiving records](client-removed-authority-keeps-receiving.md)
 - [Repeated entries in one Kafka request hung a data loop](client-repeated-kafka-entries-hang-broker.md)
 - [`consume --group --until-end` could exit without storing its start](client-until-end-commits-nothing.md)
@@ -74,11 +80,16 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A static cooperative member that restarts during a revocation leaves ranges unread](clients-static-restart-during-revocation.md)
 - [A group ignores added ranges after a static member restarted with KIP-848](clients-static-upgrade-misses-added-ranges.md)
 - [A stop of all brokers discards an `acks=0` backlog](cluster-stop-drops-acks0-backlog.md)
+- [A `read_committed` search by time returns an aborted record's offset](committed-search-finds-aborted-record.md)
 - [A pass of compaction resumed without an input](compaction-resumes-without-input.md)
+- [Two concurrent `declare-lost` requests exclude a shard's majority](concurrent-declare-lost-excludes-majority.md)
 - [A config change reached a range's leader up to two minutes late](config-notice-lost-at-election.md)
+- [With 1,024 descriptors, clients could leave a broker only 160](connections-take-descriptors-of-broker.md)
 - [A Java admin client fails for as long as its broker is cut off from the others](connector-admin-stays-on-isolated-broker.md)
 - [A Java consumer before 2.2 without a `group.id` cannot read](connector-empty-group-id-refused.md)
 - [A coordinator that is cut off revokes its groups' assignments before it detects that](connector-isolated-coordinator-rebalances.md)
+- [The console shows partial figures as complete, and counts its own reads](console-shows-partial-figures.md)
+- [`consume --until-end` succeeded without the records of an ended transaction](consume-until-end-behind-transaction.md)
 - [A config change timed out after a link was cut](control-alter-times-out-after-cut-link.md)
 - [A broker with a cut link to a shard's leader could not reach the shard](control-dead-verdict-disables-detour.md)
 - [Idle HTTP connections blocked health checks](control-idle-http-connections-block-health-check.md)
@@ -98,12 +109,16 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [An idle native producer maps keys by the old range count](core-idle-producer-ignores-added-ranges.md)
 - [One invalid record failed the valid records of its native batch](core-invalid-record-fails-valid-records.md)
 - [A Kafka delete, create or alter ran again when a paused broker resumed](core-kafka-topic-change-applied-twice.md)
+- [A lagging follower served trimmed records](core-lagging-follower-serves-trimmed-records.md)
 - [One failed link blocked a sixth of the idle ranges](core-one-cut-link-blocks-ranges.md)
 - [An active segment that no broker held blocked a decommission](core-orphan-segment-blocks-decommission.md)
 - [One slow bad sector stops a range's lagging consumers for minutes](core-slow-bad-sector-blocks-reads.md)
+- [One slow read of an index exhausted direct memory](core-slow-index-read-exhausts-memory.md)
 - [A native client could not reach a broker that was replaced by one with another loop count](core-stale-data-loop-count.md)
+- [A recovery copied a follower's missed batches into memory without a limit](core-tail-copy-exhausts-memory.md)
 - [Topics with configs exhausted the heap before any limit](core-topic-configs-exhaust-heap.md)
 - [A native trim to the end ran again and deleted newer records](core-trim-to-end-applied-twice.md)
+- [Moving two of three data directories stopped every shard](core-two-moved-directories-stop-shards.md)
 - [`consume --until-end` failed on a range whose last records were lost](core-until-end-stalls-after-salvage.md)
 - [Trimming every range of a wide topic timed out and caused elections](core-wide-topic-trim-stalls-brokers.md)
 - [One wrong clock stopped all topic creation on a shard](core-wrong-clock-blocks-creates.md)
@@ -116,6 +131,12 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A librdkafka producer stops appending to working segments in a shard outage](core5-librdkafka-refresh-stops-appends.md)
 - [A trim cancelled the removal of later tombstones](core5-trim-forgets-tombstones.md)
 - [One wrong clock stopped the removal of a range's tombstones](core5-wrong-clock-keeps-tombstones.md)
+- [The replay of a damaged Raft journal kept the entries that a snapshot covers](damaged-journal-replay-keeps-covered-entries.md)
+- [`declare-lost` excludes the last copy of a segment](declare-lost-excludes-last-copy.md)
+- [A decommission deleted records that a recovery had kept](decommission-deletes-unlisted-replicas.md)
+- [A delayed reset replaced the offset of a later transaction](delayed-reset-replaces-transaction-offset.md)
+- [DeleteRecords empties a compact-only topic](delete-records-empties-compacted-topic.md)
+- [`topic describe` prints unlimited retention where a limit is stored](describe-hides-stored-retention.md)
 - [Two bad sectors counted as a failed disk](disk-probe-bad-sectors.md)
 - [Bad sectors in an empty store counted as a failed volume](disk-probe-fails-empty-store.md)
 - [The disk probe missed write failures, and summed its reads](disk-probe-writes-and-timeouts.md)
@@ -126,9 +147,15 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A shard without a quorum trusts copies that no audit has confirmed](disk3-unaudited-copies-without-quorum.md)
 - [Status was healthy while shards had too few voters](disk4-healthy-with-too-few-voters.md)
 - [A drain that could not end did not say why](drain-waits-without-reason.md)
+- [A start error advises deleting recoverable records](empty-raft-directory-advises-wipe.md)
+- [A position skipped in a recreated topic whose name the shard had evicted](evicted-name-skips-recreated-topic.md)
+- [An older log could decide a disk replacement](failed-log-replay-lets-older-log-decide.md)
+- [Fences stay in the heap, and a shard recovery's copy is not counted](fences-and-recovery-copy-stay-in-heap.md)
 - [After a refused batch, idempotent KafkaJS's next send to another topic is acknowledged and not stored](fixes-kafkajs-refusal-loses-next-send.md)
 - [One host's wrong clock stopped topic creation through every other host](fixes-one-host-clock-blocks-creates.md)
 - [A leader's frame lowered a follower's start offset](follower-start-offset-decreases.md)
+- [A broker that a flood of producers had filled stayed full](full-broker-keeps-idle-producer-state.md)
+- [The gateway's guess at a library loses acknowledged records](gateway-guesses-client-library.md)
 - [Two wrong results of deletions in a group](group-deletion-results.md)
 - [A group deletion on an old connection is refused once after a drain](group3-delete-refused-after-drain.md)
 - [Deleted groups filled the offset memory of their shard](group3-deleted-groups-fill-shard.md)
@@ -156,6 +183,9 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A coordinator that resumes after a pause refuses a static KIP-848 member for good](groups-resumed-coordinator-refuses-static-join.md)
 - [A stale `groups.hints` starts Kafka members at the first record of a recreated topic](groups-stale-hints-mark-recreated-topic.md)
 - [A Kafka member's delayed commit overwrote its later one](history-delayed-member-commit.md)
+- [Kafka's group listing omitted groups that were moving](history-kafka-group-listing-omits-groups.md)
+- [A late batch of an aborted version 1 transaction committed with the next one](history-librdkafka-late-batch-joins-next-transaction.md)
+- [A fetch returned the offset before a finished transaction](history-offset-fetch-stale-at-shard-handover.md)
 - [A quota refusal fails new records of another topic](history-quota-fails-other-topics.md)
 - [A read after an acknowledged trim returned trimmed records](history-read-after-trim.md)
 - [A stored batch is reported as refused](history-stored-but-policy-violation.md)
@@ -207,21 +237,36 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A native member cannot join a cooperative-sticky librdkafka group](kafka-native-member-cannot-join.md)
 - [Offsets expired while a member subscribed to their topic](kafka-offsets-expire-while-subscribed.md)
 - [A classic group loses its assignments if its coordinator restarts at once](kafka-quick-restart-loses-group.md)
+- [Rules that are copied from Kafka grant more](kafka-rules-grant-more.md)
 - [A shard outage stops a Kafka Streams job permanently](kafka-shard-outage-stops-streams.md)
 - [A validation succeeded without the permission for the change](kafka-validate-only-skips-permission.md)
+- [KafkaJS's late offsets could join its next transaction](kafkajs-late-offsets-join-next-transaction.md)
 - [A KafkaJS member skips partitions for minutes after a shard outage](kafkajs-member-keeps-missing-leader.md)
 - [A KafkaJS send to an added partition succeeds without its records in a shard outage](kafkajs-omits-partition-of-outdated-routes.md)
 - [Idempotent KafkaJS stores records twice at a stop or decommission](kafkajs-planned-disconnect-duplicates.md)
 - [Idempotent KafkaJS loses part of a send at a stop or decommission](kafkajs-planned-disconnect-loses-records.md)
 - [A new KafkaJS producer cannot start in a shard outage](kafkajs-producer-cannot-start-in-outage.md)
+- [A group's lag included the gap of a second recovery](lag-counts-gap-of-second-recovery.md)
+- [A late change that is its connection's first request deletes a recreated topic](late-first-request-deletes-topic.md)
+- [`latest` and positions without an epoch skip records, as on Kafka](latest-skips-that-kafka-shares.md)
 - [The launcher kills a broker that still waits for an `acks=0` backlog](launcher-kills-stopping-broker.md)
+- [A leader admitted producers that a full follower had to copy](leader-admits-producers-for-full-follower.md)
+- [A `read_committed` librdkafka reader stayed behind on a compacted range](librdkafka-reader-behind-on-compacted-range.md)
+- [Aborted transactions grew the heap beyond `state.bytes`](limits-aborts-exhaust-heap.md)
+- [Fair shares throttled an ordinary tenant on hosts that lose CPU time](limits-fair-shares-collapse.md)
+- [On a full disk, shard or broker, an ended transaction held its readers](limits-full-disk-hides-committed-records.md)
+- [Above the register limit, no transaction could be aborted, and no user removed](limits-full-registers-hang-transactions.md)
+- [Wide open transactions exhausted the heap](limits-open-transactions-exhaust-heap.md)
 - [A log inspection used memory that no limit counted](log-inspection-memory-uncounted.md)
+- [Extreme token times are accepted, and stored passwords refused](login-checks-are-inexact.md)
 - [A full request budget discarded Produce requests with acks=0](memory3-graceful-restart-drops-acks0.md)
 - [The limit on hash steps refused ordinary requests](memory3-step-limit-refuses-sequential-keys.md)
 - [One tenant's waiting fetches stopped the Kafka clients of the others](memory3-waiting-fetches-lock-out-tenants.md)
 - [Waiting joins filled the request budget, and their group never formed](memory3-wide-group-never-forms.md)
+- [The migration guide shortens retention, and stalls on one refused config](migration-shortens-retention.md)
 - [A native member committed a deleted topic's offset to the recreated topic](native-commit-lands-in-recreated-topic.md)
 - [After one failed lookup, a native producer keeps the old range count until the next sweep](native-failed-lookup-keeps-range-count.md)
+- [A native member skips the records of a failed commit, and its assignment can deadlock the client](native-group-skips-after-failed-commit.md)
 - [After a lost connection, an invalid native batch fails the valid batches behind it](native-invalid-batch-fails-later-batches.md)
 - [In a shard outage, a native producer's keyed records wait 3 s per topic and minute](native-keyed-sends-wait-in-shard-outage.md)
 - [A new native `LATEST` group read a whole topic if its coordinator ran release 0.1](native-latest-reads-all-records-on-release-0.1.md)
@@ -235,7 +280,10 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [The last broker of 0.2 never learned of its removal](native-removed-old-broker-keeps-running.md)
 - [A restart of another broker admitted a refused broker of 0.2](native-restart-admits-refused-broker.md)
 - [In a shard outage, a native record of an unknown range blocked its topic](native-unknown-range-blocks-topic.md)
+- [OffsetDelete removed the offsets of a topic that a member's pattern matches](offset-delete-ignores-pattern.md)
 - [A Kafka offset reset gets no answer on a shard at its offset limit](offset-reset-unanswered-at-offset-limit.md)
+- [`transaction abort --producer-id` succeeded and ended nothing](operator-abort-of-unknown-outcome-is-lost.md)
+- [A broker without its segment volume denied its replicas](operator-absent-store-deletes-records.md)
 - [`activate` did not cancel a running decommission](operator-activate-does-not-cancel-decommission.md)
 - [An added broker stops the appends of a shard that was not full](operator-added-broker-fills-shard.md)
 - [A command for a broker that had just joined got `UNKNOWN_BROKER`](operator-added-broker-unknown.md)
@@ -246,6 +294,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [One cut link between two brokers disabled a storage quota](operator-cut-link-disables-quota.md)
 - [A decommission never returned after an I/O error on the Raft journal](operator-decommission-hangs-after-journal-error.md)
 - [Brokers on each other's former addresses regained no quorum](operator-exchanged-addresses-stop-shards.md)
+- [A broker accepted the store of another data loop](operator-exchanged-stores-delete-records.md)
 - [In a full cluster, the ranges of a stopped broker can be neither read nor trimmed](operator-full-cluster-keeps-dead-range-leader.md)
 - [Status is healthy while a full shard refuses appends](operator-full-shard-reported-healthy.md)
 - [`consume --group` fails on every run after a trim](operator-group-consume-fails-after-trim.md)
@@ -260,6 +309,10 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [No alert fired when all three replicas of an active segment were down](operator-no-alert-for-three-down-replicas.md)
 - [With a prefix rule, a Java producer cannot append on a new connection in a shard outage](operator-prefix-rule-needs-shard.md)
 - [A quota makes librdkafka fail stored records of other topics](operator-quota-fails-stored-records.md)
+- [A recovery applied a delete that never committed](operator-recovery-applies-uncommitted-delete.md)
+- [After a recovery, a deposed leader sealed a segment with acknowledged records as empty](operator-recovery-empties-segment-of-uncommitted-roll.md)
+- [A recovery from an old backup expired the offsets of active groups](operator-recovery-expires-active-offsets.md)
+- [A recovery discarded a segment whose epoch an uncommitted seal had used](operator-recovery-trusts-uncommitted-seal.md)
 - [Refused decommissions stayed in effect](operator-refused-decommissions-stop-appends.md)
 - [The retry of an applied unclean seal failed](operator-repeated-unclean-seal-fails.md)
 - [A replacement refused to declare its failed disk lost](operator-replacement-refuses-declare-lost.md)
@@ -267,6 +320,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A restored broker reported only 2,048 missing replicas at a time](operator-restore-hides-missing-replicas.md)
 - [The retry of a decommission undid a later activation](operator-retried-decommission-undoes-activation.md)
 - [A backup of a running broker counted absent data as complete](operator-running-backup-counts-as-complete.md)
+- [A split made topics with a generated name unknown](operator-split-hides-recovered-topics.md)
 - [`declare-lost` reported a timeout instead of the advice to add brokers](operator-timeout-hides-refusal.md)
 - [Restores from slow backups of running brokers lost acknowledged records](operator-torn-backup-loses-records.md)
 - [A trim to the end freed nothing below the quota](operator-trim-below-quota-frees-nothing.md)
@@ -274,15 +328,19 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A broker that accepts no new connections keeps its shards, which become unavailable](operator-unconnectable-leader-keeps-shards.md)
 - [A broker loaded a key that fails every handshake](operator-unusable-key-accepted.md)
 - [During an upgrade, a shard could not replace a voter by an older broker](operator-upgrade-blocks-voter-replacement.md)
+- [The error for a wrong cluster id advised an empty directory](operator-wrong-cluster-id-advises-wipe.md)
 - [Replicas on a failed disk counted as copies for five minutes](operator2-failed-disk-counts-as-copy.md)
 - [`cluster init` succeeded although no shard could elect a leader](operator2-init-succeeds-without-shards.md)
 - [`declare-lost` excluded a running broker whose disk was only full](operator5-declare-lost-excludes-full-broker.md)
 - [The only copy of an active segment was "safe to stop" after a restart](operator5-last-active-copy-safe-to-stop.md)
 - [A broker with a mount point in its data directory could not join as a new disk](operator5-subvolume-blocks-disk-replacement.md)
 - [A paused broker counted as current after its restored copy had run](operator5-superseded-process-resumes.md)
+- [A recovery did not count lost disks that were decommissioned](ops-recovery-ignores-decommissioned-lost-disks.md)
+- [Restoring a lost voter deleted acknowledged records](ops-restoring-lost-voter-deletes-records.md)
 - [DescribeTopicPartitions for all topics omitted an unavailable shard](partition-page-omits-unavailable-shard.md)
 - [A stop of other brokers ends a connection's write quota](peer-stop-lifts-write-quota.md)
 - [Thousands of pipelined lookups of a wide topic stall the brokers](pipelined-wide-lookups-stall-brokers.md)
+- [A plain batch with another tenant's producer id blocked that id in a range](plain-batch-blocks-transactional-producer.md)
 - [A graceful stop makes KafkaJS lose an acknowledged record](produce3-kafkajs-stop-false-success.md)
 - [librdkafka with `retries=1` fails every send after a failover](produce3-librdkafka-retries-fails-forever.md)
 - [Acknowledgements have offset -1 during an upgrade](produce3-upgrade-acknowledges-offset-minus-one.md)
@@ -297,12 +355,14 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A returning broker's outdated estimate refuses an empty prefix](quota-outdated-estimate.md)
 - [A slow link at the lowest broker id stops every topic with a quota](quota-slow-broker-stops-appends.md)
 - [A shard whose leader answers too slowly escapes a storage quota](quota-slow-shard-leader-not-counted.md)
+- [Quotas miss a first request and a reload, and can lock out an administrator](quotas-miss-requests.md)
 - [A librdkafka consumer with `client.rack` stays at the old leader](rack-librdkafka-pinned-to-old-leader.md)
 - [A damaged voter replaced the only intact copy of a committed entry](raft-fetch-replaces-only-intact-entry.md)
 - [A full shard's Raft log and next snapshot exhaust a small heap](raft-log-and-snapshot-exhaust-heap.md)
 - [A snapshot transfer restarts forever while memory is low](raft-snapshot-transfer-restarts.md)
 - [KafkaJS with a rack stalled after two leader changes](read3-kafkajs-pinned-to-former-leader.md)
 - [A valid seek in a recreated topic got OFFSET_OUT_OF_RANGE](read3-valid-seek-out-of-range.md)
+- [A rebalance in a shard outage made `latest` members skip the outage](rebalance-in-shard-outage-skips-latest.md)
 - [During a decommission, new Kafka clients cannot list groups](recheck-decommission-breaks-group-listing.md)
 - [KafkaJS sends to a deleted topic stall large appends to other topics](recheck-deleted-topic-stalls-other-producers.md)
 - [An isolated coordinator never answers a pending JoinGroup](recheck-isolated-coordinator-holds-join.md)
@@ -329,6 +389,11 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A deletion in a paused broker deletes a topic that was recreated early in the pause](recheck9-early-recreate-passes-fence.md)
 - [A Java member's first commit of an idle topic throws at any time of a shard outage](recheck9-idle-topic-commit-throws.md)
 - [Deletions in a paused broker delete recreated topics if the backlog takes over 2 s to read](recheck9-pause-backlog-outlasts-fence.md)
+- [A topic with a generated name escaped the deny rules of its real name](recovered-topic-escapes-deny-rules.md)
+- [A second recovery from an older backup continued below the consumers](recovery-from-older-backup-loses-gap.md)
+- [A recovery lacks what only the lost log or a missing broker had](recovery-lacks-what-only-lost-log-had.md)
+- [A recovery report names topics that its caller may not describe](recovery-report-names-denied-topics.md)
+- [A renumbered batch is stored twice after an upgrade from 0.1](renumbered-batch-after-first-release.md)
 - [A late `declare-lost` excluded the replacement disk](replica-late-declare-lost-excludes-new-disk.md)
 - [A late `decommission` applied to a new broker with the same id](replica-late-decommission-drains-new-broker.md)
 - [A broker deleted the quarantine that held the last copy](replica-quarantine-deletes-last-copy.md)
@@ -338,19 +403,32 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A classic group without topics loses its generation when its coordinator crashes](reports-connect-group-generation.md)
 - [A new topic default deleted the records of mirrored topics](reports-default-alters-mirrored-topics.md)
 - [A consumer stalled for five minutes once its follower refused a fetch](reports-follower-refusal-stall.md)
+- [Java producers before 2.0 failed after an abort with offsets](reports-old-java-producer-fails-after-abort.md)
 - [A classic Java group with `client.rack` rebalances in planned changes](reports-rack-rebalance.md)
 - [A restore over a directory that had run from another backup served other topics' records](restore-over-other-run-mixes-records.md)
 - [Restoring a drained broker's backup undid a later `activate`](restored-directory-undoes-activate.md)
 - [A restricted principal's Kafka listing hides an unavailable shard](restricted-listing-omits-unavailable-shard.md)
+- [Listing a range with many aborts paused its shard's leader](review-abort-list-stalls-shard.md)
+- [A cap used the count of a past outage, and `validate_only` ignored caps](review-cap-uses-count-from-past-outage.md)
+- [A late batch opened a transaction that had committed](review-committed-transaction-admits-late-batch.md)
 - [Compaction removed the last record of a range that ends in a gap](review-compaction-removes-last-record.md)
 - [One group member halted its coordinator](review-group-copy-halts-broker.md)
 - [A coordinator crash undid an acknowledged LeaveGroup](review-group-copy-restores-departed-member.md)
 - [A Kafka consumer could not cross a gap at the end of a range](review-kafka-fetch-trailing-gap.md)
+- [An exception in one request's listener stopped a commit that others shared](review-listener-exception-stops-range.md)
 - [A native consumer stopped within the offsets that an unclean seal lost](review-native-consumer-stuck-in-salvage.md)
+- [One wrong clock expired transactional ids that were in use](review-one-clock-expires-transactional-ids.md)
+- [A recovery trusted one clock, and retention then deleted new records](review-recovery-clock-deletes-records.md)
+- [A refused seal never dropped its ended transactions](review-refused-seal-keeps-ended-transactions.md)
+- [A seal or a repair could list a broker that was being removed](review-seal-lists-leaving-broker.md)
 - [One SyncGroup stopped all lookups of a topic](review-sync-exception-blocks-lookups.md)
+- [Compaction after a trim turned aborted records into plain ones](review-trim-and-compaction-commit-aborted.md)
+- [A rotation leaves the old password or gossip key valid](rotation-keeps-old-secret.md)
 - [With half of the hosts gone, Java admin clients fail on healthy shards](routes-dead-controller-fails-healthy-changes.md)
 - [Deleted topics return in listings during a shard outage](routes-deleted-topic-returns-in-listing.md)
 - [librdkafka with `client.rack` ignores an offset beyond the end](routes-rack-consumer-ignores-reset.md)
+- ["Safe to stop" ignores what must work after the stop](safe-to-stop-ignores-what-follows.md)
+- [sarama's delayed commit replaced a later one after a move of its group](sarama-delayed-commit-after-group-move.md)
 - [The loss of a data center exhausted the heap of the survivors](scale-datacenter-loss-exhausts-heap.md)
 - [A classic pattern subscription missed its topics in a large cluster](scale-k1-pattern-misses-topics.md)
 - [Appends stalled when a data center returned from an outage (K15)](scale-k15-stall-outlasts-datacenter-outage.md)
@@ -370,6 +448,8 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [librdkafka reported a refused topic change as successful](specs-librdkafka-admin-refusal-is-success.md)
 - [A librdkafka consumer with its own software name reads nothing in a shard outage](specs-renamed-librdkafka-shard-outage.md)
 - [The broker stored compressed batches that some consumers could not read](specs-unreadable-compressed-batches.md)
+- [A split by cluster size skipped the memory check](split-by-cluster-size-skips-memory-check.md)
+- [A static member that returned late skipped a recreated topic](static-member-outlasts-reset-marker.md)
 - [Concurrent status requests caused elections and false alarms](status-burst-causes-elections.md)
 - [A status request during a decommission loses `acks=0` batches](status-request-resets-acks0-connection.md)
 - [Idle Kafka consumers of large records exhausted direct memory](storage-catch-up-reads-exhaust-memory.md)
@@ -401,8 +481,22 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [Recreating a topic blocked its KIP-848 groups for five minutes](topic-recreation-blocks-kip848-group.md)
 - [A tenant reused a deleted topic's id and read its records](topic-reused-id-reads-deleted-records.md)
 - [Running Kafka consumers skipped the first records of a recreated topic](topic-running-consumer-skips-recreated.md)
+- [Kafka's transaction queries omit what is open](transaction-listing-omits-open-transaction.md)
+- [A delayed EndTxn of Java 2.3 committed the next transaction](txn-late-commit-of-old-java.md)
+- [A delayed InitProducerId fenced its own producer](txn-late-init-fences-producer.md)
+- [librdkafka's abort was fatal right after a reconnection](txn-librdkafka-abort-fatal-after-restart.md)
+- [The offset limit stopped existing exactly-once jobs](txn-offset-limit-stops-existing-job.md)
+- [Listings omitted a transaction's first commit](txn-offset-listing-omits-commit.md)
+- [An initial offset dropped the pending offset of a transaction](txn-only-uncommitted-drops-pending.md)
+- [A replaced leader refused valid version 1 batches for good](txn-stale-leader-aborts-version1.md)
+- [`read_committed` returned aborted records during a trim](txn-trim-exposes-aborted.md)
 - [Responses about groups had no memory limit](unbounded-group-responses.md)
 - [An unclean seal drops records that a surviving disk held](unclean-seal-drops-surviving-copy.md)
+- [An unclean seal that lost a commit marker hid the committed records](unclean-seal-hides-committed-records.md)
 - [An unclean seal ends a librdkafka producer that has had a timeout](unclean-seal-stops-later-epoch.md)
 - [An unclean seal ends an idempotent librdkafka producer](unclean-seal-stops-librdkafka-producer.md)
+- [Unsent requests and throttled appends were not counted](uncounted-unsent-and-throttled-frames.md)
+- [A broker that cannot know the policy admits revoked principals](unknown-policy-admits-clients.md)
+- [One unsupported key keeps a removed key valid](unsupported-key-blocks-rotation.md)
 - [A reset shortened the retention that a topic of 0.2 had copied](upgrade-reset-shortens-copied-retention.md)
+- [A version 1 transaction of over 1,024 ranges admitted batches in any range](wide-transaction-admits-any-range.md)
