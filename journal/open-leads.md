@@ -5,8 +5,6 @@ The model-run checks of 0.3 and of its fixes left these. "Seen" means observed i
 ## Possible loss or wrong answer
 
 - Reproduced and fixed: `seal-unclean` dropped a batch whose bad sector had recovered, and accepted an empty mount point for an unlisted broker. [Details and remaining limits](bugs/unclean-seal-drops-surviving-copy.md).
-- Read: after an upgrade from 0.1, a renumbered Kafka batch can be stored twice if 0.1 had stored five later batches ahead of its unanswered original. `EpochGuard` refuses it only if the
-  producer's state has no timestamp, and a recovery's scan may supply one.
 - Read: a quota's measuring broker whose clock is ahead can ignore another one's estimates for as long as the skew. Each change of the measurement's sources drops one interval's growth.
 - Seen once each: 144 KafkaJS `acks=0` records were lost while brokers of 0.2 stopped for the upgrade, and 171 `acks=0` records in a drain with pauses of 350 ms.
 - Reproduced, and not Seglog's: librdkafka 2.0.2 groups that use batch `consume()` miss records at rebalances, 5 to 8% on Kafka 4.4 and 5 to 6% on Seglog. With `poll()` none do. See [the runs](start-positions.md#batch-consume-in-librdkafka).
