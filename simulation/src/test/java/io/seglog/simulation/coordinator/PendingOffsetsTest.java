@@ -39,6 +39,7 @@ import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each path that uses a group's offsets also sees those of its transactions. */
 class PendingOffsetsTest {
@@ -183,6 +184,21 @@ class PendingOffsetsTest {
     delayed.awaitResponse();
 
     assertThat(cluster.fetchOffset(TOPIC, true)).contains(100L);
+  }
+
+  @Test
+  @ExpectedToFail("the broker gets the bytes of refusesDelayedResetThatPrecedesTransaction")
+  void acceptsCommitOnOlderConnectionAfterTransaction() {
+    WireProducer producer = startCluster(3, Settings.DEFAULTS);
+    SimulatedKafkaClient consumer =
+        cluster.connect(
+            cluster.findCoordinator(CoordinatorType.GROUP, GROUP), SimulatedKafkaClient.JAVA);
+    commitTransaction(producer, 100);
+
+    consumer.sendRequest(createPlainCommit(GROUP), 8);
+    consumer.awaitResponse();
+
+    assertThat(cluster.fetchOffset(TOPIC, true)).contains(0L);
   }
 
   private WireProducer startCluster(int brokerCount, Settings settings) {
