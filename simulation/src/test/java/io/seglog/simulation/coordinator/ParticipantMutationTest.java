@@ -115,6 +115,22 @@ final class ParticipantMutationTest {
             "AddedRanges.containsRange(record, sender.topicName(), sender.rangeIndex())",
             "true"),
         createMutation(
+            RULES + "refusesSequenceOfEarlierTransaction",
+            "leader/RangeParticipant",
+            "latest == null && batch.getBaseSequence() == 0"
+                + " && table.findTransaction(sequenceHeader.getProducerId()) == null",
+            "batch.getBaseSequence() == 0"),
+        createMutation(
+            RULES + "countsIdleTimeOfRangeTowardTimeout",
+            "leader/RangeParticipant",
+            "Map<Long, OpenTransaction> previous =",
+            "removeAllTransactions(); Map<Long, OpenTransaction> previous ="),
+        createMutation(
+            RULES + "refusesLateBatchOfEndedTransactionAfterSeal",
+            "leader/TransactionValidator",
+            "(number == latest.getNumber() && latest.isOpen())",
+            "number == latest.getNumber()"),
+        createMutation(
             RULES + "findsUnlistedAbortsForReadersAndCompaction",
             "compaction/SegmentScan",
             "!aborts.isAborted(batch) &&",

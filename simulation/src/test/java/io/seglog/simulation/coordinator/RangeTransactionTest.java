@@ -159,6 +159,13 @@ final class RangeTransactionTest {
 
     assertThat(producer.copyIdentity(producer.id, Protocol.KAFKAJS).sendValue(TOPIC, "other"))
         .isEqualTo(Errors.INVALID_TXN_STATE);
+
+    // After a commit, neither an abort nor different records can explain the refusal.
+    WireProducer committer = WireProducer.startProducer(cluster, "committer", Protocol.VERSION_1);
+    assertThat(committer.sendValue(TOPIC, "equal")).isEqualTo(Errors.NONE);
+    assertThat(committer.endTransaction(true)).isEqualTo(Errors.NONE);
+    assertThat(committer.copyIdentity(committer.id, Protocol.VERSION_1).sendValue(TOPIC, "equal"))
+        .isEqualTo(Errors.INVALID_TXN_STATE);
   }
 
   @Test
