@@ -6,6 +6,7 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.runtime.Address;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class SimulatedNetwork {
   private final Map<String, SimulatedMachine> machinesByHost = new LinkedHashMap<>();
   private final Set<Link> blockedLinks = new HashSet<>();
   private final Set<Link> firewalledLinks = new HashSet<>();
+  private final Map<Link, Integer> maxFrameBytesByLink = new HashMap<>();
   private final Set<String> hostsDroppingSyn = new HashSet<>();
   private final CRC32C checksum = new CRC32C();
   private LatencyRange latency = new LatencyRange(50_000, 300_000);
@@ -74,6 +76,20 @@ public final class SimulatedNetwork {
     firewalledLinks.add(new Link(sourceHost, destinationHost));
   }
 
+  /** Drops TCP between two hosts in both directions. Datagrams pass. */
+  public void blockTcp(String firstHost, String secondHost) {
+    limitTcpFrames(firstHost, secondHost, -1);
+  }
+
+  /**
+   * Stalls each connection between two hosts at its first frame above {@code maxBytes}, as a path
+   * does whose MTU is below that of its ends.
+   */
+  public void limitTcpFrames(String firstHost, String secondHost, int maxBytes) {
+    maxFrameBytesByLink.put(new Link(firstHost, secondHost), maxBytes);
+    maxFrameBytesByLink.put(new Link(secondHost, firstHost), maxBytes);
+  }
+
   /** Blocks both directions between each host of one side and each other host of the other. */
   public void partitionHosts(Collection<String> firstSide, Collection<String> secondSide) {
     for (String first : firstSide) {
@@ -104,6 +120,7 @@ public final class SimulatedNetwork {
   public void healPartitions() {
     blockedLinks.clear();
     firewalledLinks.clear();
+    maxFrameBytesByLink.clear();
   }
 
   /** Resets each connection of a host with {@code probability}. Frames in transit are lost. */
@@ -155,6 +172,13 @@ public final class SimulatedNetwork {
     return destination.isPowered()
         && (blockedLinks.isEmpty()
             || !blockedLinks.contains(new Link(source.getHostName(), destination.getHostName())));
+  }
+
+  boolean allowsTcpFrame(SimulatedMachine source, SimulatedMachine destination, int frameBytes) {
+    return maxFrameBytesByLink.isEmpty()
+        || frameBytes
+            <= maxFrameBytesByLink.getOrDefault(
+                new Link(source.getHostName(), destination.getHostName()), Integer.MAX_VALUE);
   }
 
   boolean isListeningPortReachable(SimulatedMachine source, SimulatedMachine destination) {

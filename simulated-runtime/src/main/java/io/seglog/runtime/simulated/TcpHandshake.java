@@ -35,6 +35,7 @@ final class TcpHandshake {
     if (server != null
         && !network.isSynDropped(address.host())
         && network.isListeningPortReachable(client, server)
+        && network.allowsTcpFrame(client, server, 0)
         && network.isReachable(server, client)) {
       long roundTripNanos = 2 * network.drawLatencyNanos(client, server);
       if (elapsedMillis + TimeUnit.NANOSECONDS.toMillis(roundTripNanos)

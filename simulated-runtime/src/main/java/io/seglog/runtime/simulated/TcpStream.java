@@ -130,9 +130,10 @@ final class TcpStream {
   void handleArrival() {
     arrivalScheduled = false;
     boolean reachable =
-        towardListener
-            ? network.isListeningPortReachable(sender.getMachine(), receiver.getMachine())
-            : network.isReachable(sender.getMachine(), receiver.getMachine());
+        (towardListener
+                ? network.isListeningPortReachable(sender.getMachine(), receiver.getMachine())
+                : network.isReachable(sender.getMachine(), receiver.getMachine()))
+            && !isDropped(packetsInTransit.peek());
     if (reachable && !receiver.isClosed()) {
       receivePackets();
     } else if (senderPoweredOff
@@ -152,12 +153,22 @@ final class TcpStream {
     }
   }
 
+  private boolean isDropped(@Nullable Packet packet) {
+    byte[] payload = packet == null ? null : packet.payload();
+    return !network.allowsTcpFrame(
+        sender.getMachine(), receiver.getMachine(), payload == null ? 0 : payload.length);
+  }
+
   private void receivePackets() {
     stalledNanos = 0;
     Packet packet;
     while ((packet = packetsInTransit.peek()) != null) {
       if (packet.arrivalNanos() > simulator.getNanoTime()) {
         scheduleArrival(packet.arrivalNanos() - simulator.getNanoTime());
+        break;
+      }
+      if (isDropped(packet)) {
+        scheduleArrival(MIN_RETRANSMISSION_NANOS);
         break;
       }
       byte[] payload = packet.payload();

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The simulator has no TLS, so the documents are quotas of client ids. */
 class StoredPolicyTest {
@@ -71,6 +72,23 @@ class StoredPolicyTest {
     }
     scenario.setup.simulator.getNetwork().healPartitions();
     scenario.waitForAll(List.of(cutOff), StoredPolicy::isUsable, RegisterCluster.TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail("most brokers confirm each other's copies, although the others have the shards")
+  void expiresOutdatedCopiesOnLargerSideOfPartition() {
+    var scenario = new Scenario(9, 1);
+    scenario.applyChange(scenario.brokers.getLast(), setRate("a", RATE));
+    scenario.requireRate(scenario.brokers, "a", RATE, PROPAGATION_LIMIT);
+    List<SimulatedBroker> smallerSide = scenario.setup.findExclusiveMajority(0);
+    scenario.setup.isolateBrokers(smallerSide);
+    scenario.setup.runSeconds(15);
+
+    scenario.applyChange(smallerSide.getFirst(), removeRate("a"));
+    scenario.setup.runSeconds(60);
+
+    assertThat(scenario.listOthers(smallerSide))
+        .noneMatch(broker -> getPolicy(broker).isUsable() && getRate(broker, "a") == RATE);
   }
 
   @Test
