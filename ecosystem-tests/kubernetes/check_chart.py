@@ -5,6 +5,7 @@ Usage, in new user, network, mount and process namespaces: check_chart.py ARCHIV
 
 import json
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -36,6 +37,18 @@ def check_rendering(chart: Path) -> None:
                                   (insecure + ",replicas=5", "replicas"), (insecure + ",settings.seeds=x", "assigns seeds")):
         result = subprocess.run(["helm", "template", chart, "--set", values], capture_output=True, text=True)
         assert result.returncode != 0 and expected_text in result.stderr, f"values={values}: {result.stderr}"
+    check_oauth_files(chart)
+
+
+def check_oauth_files(chart: Path) -> None:
+    """The brokers get each file of the secret that a setting names, once, and never admin.pem."""
+    for jwks, authority, expected_files in (("jwks.json", "", ["jwks.json"]), ("/etc/seglog/security/jwks.json", "", ["jwks.json"]),
+                                            ("https://example.com/keys", "provider.pem", ["provider.pem"]), ("https://example.com/keys", "ca.pem", [])):
+        settings = {"security.oauth.jwks": jwks} | ({"security.oauth.jwks.ca": authority} if authority else {})
+        manifest = run_program("helm", "template", chart, "--show-only", "templates/brokers.yaml", "--set", "image.repository=x,security.secretName=x",
+                               "--set-json", "settings=" + json.dumps(settings))
+        files = re.findall(r"\{key: ([^,]+), path", manifest)
+        assert files == ["status.pem", "ca.pem", "broker.pem", "gossip.keys", "users.conf", "access.conf", *expected_files], f"settings={settings}: {files}"
 
 
 def apply_release(runner: PodRunner, chart: Path, *options: str) -> None:

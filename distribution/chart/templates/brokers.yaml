@@ -121,7 +121,13 @@ spec:
           volumeMounts:
             {{- include "seglog.volumeMounts" . | nindent 12 }}
             - {name: data, mountPath: /var/lib/seglog}
-      volumes: {{- include "seglog.volumes" (dict "root" . "identity" "status.pem" "files" (list "ca.pem" "broker.pem" "gossip.keys" "users.conf" "access.conf")) | nindent 8 }}
+      {{- $files := list "ca.pem" "broker.pem" "gossip.keys" "users.conf" "access.conf" }}
+      {{- range list "security.oauth.jwks" "security.oauth.jwks.ca" }}
+      {{- /* A URL, or a path outside the security directory, is no key of the secret. */}}
+      {{- $file := get $.Values.settings . | toString | trim | clean | trimPrefix "/etc/seglog/security/" }}
+      {{- if and (ne $file ".") (not (contains "/" $file)) }}{{ $files = append $files $file | uniq }}{{ end }}
+      {{- end }}
+      volumes: {{- include "seglog.volumes" (dict "root" . "identity" "status.pem" "files" $files) | nindent 8 }}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

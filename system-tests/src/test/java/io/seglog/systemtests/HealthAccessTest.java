@@ -8,9 +8,12 @@ import io.seglog.client.SeglogClient;
 import io.seglog.client.producer.ProducerRecord;
 import io.seglog.protocol.message.BrokerIdentity;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +38,27 @@ class HealthAccessTest {
           .isOne();
       files.removeLines("users.conf", "twice");
       cluster.waitUntilHealthy();
+    }
+  }
+
+  @Test
+  void passesReadinessCommandOfRestartProcedure(@TempDir Path directory) throws IOException {
+    Path page = Path.of(System.getProperty("seglog.home"), "docs/operating/operations.md");
+    Matcher command = Pattern.compile("until (curl .*/readyz);").matcher(Files.readString(page));
+    assertThat(command.find()).isTrue();
+    SecurityFiles files = new SecurityFiles(directory).createDirectory();
+    try (var cluster = new TestCluster(3, files.getBrokerSettings())) {
+      cluster.startCluster();
+      cluster.waitUntilHealthy();
+
+      String localCommand =
+          command
+              .group(1)
+              .replace("/etc/seglog/security/ca.pem", files.getFile("ca.pem").toString())
+              .replace("broker3.example.com:9094", cluster.readState().getBroker(0).httpAddress());
+      assertThat(localCommand).contains("://127.0.0.1:");
+      Programs.runProgram(new ProcessBuilder((localCommand + " --noproxy *").split(" ")), "")
+          .requireSuccess();
     }
   }
 
