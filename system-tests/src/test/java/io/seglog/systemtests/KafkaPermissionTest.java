@@ -3,6 +3,7 @@ package io.seglog.systemtests;
 import static io.seglog.systemtests.SecurityFiles.PASSWORD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seglog.runtime.Address;
 import io.seglog.security.policy.Permission;
@@ -16,8 +17,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
 import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
@@ -65,8 +71,10 @@ import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -98,6 +106,7 @@ class KafkaPermissionTest {
   }
 
   private final Map<List<String>, String> usersByRules = new LinkedHashMap<>();
+  private int userCount;
   private SecurityFiles files;
   private TestCluster cluster;
   private SocketFactory sockets;
@@ -145,6 +154,47 @@ class KafkaPermissionTest {
                 new Row(new DescribeConfigsRequestData().setResources(List.of(description)), 4),
                 rules))
         .isTrue();
+  }
+
+  @Test
+  void refusesOnlyTheDeniedTopicsOfOffsetRequests() throws Exception {
+    var permitted = new TopicPartition(NAME, 0);
+    var denied = new TopicPartition("denied", 0);
+    cluster.getAdmin().createTopic(denied.topic(), 1, Map.of()).join();
+    String user = createUser(List.of("allow all group", "allow read topic"));
+    try (Admin admin = Admin.create(files.createKafkaConfig(cluster, user))) {
+      var offsets = Map.of(denied, new OffsetAndMetadata(1), permitted, new OffsetAndMetadata(1));
+      admin.alterConsumerGroupOffsets("mixed", offsets).all().get();
+      cluster.runCommand("access add deny " + user + " all topic denied").requireSuccess();
+      files.waitForPolicyCopies(cluster);
+
+      var commit =
+          admin.alterConsumerGroupOffsets(
+              "mixed",
+              Map.of(denied, new OffsetAndMetadata(2), permitted, new OffsetAndMetadata(2)));
+      commit.partitionResult(permitted).get();
+      assertThatThrownBy(commit.partitionResult(denied)::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      var selection = new ListConsumerGroupOffsetsSpec().topicPartitions(offsets.keySet());
+      assertThat(
+              admin.listConsumerGroupOffsets(Map.of("mixed", selection)).all().get().get("mixed"))
+          .containsOnly(Map.entry(permitted, new OffsetAndMetadata(2)));
+      for (int version : List.of(1, 7, 9)) {
+        assertThat(fetchErrorCounts(user, "mixed", List.of(NAME, denied.topic()), version))
+            .containsEntry(Errors.TOPIC_AUTHORIZATION_FAILED, 1);
+      }
+      var deletion = admin.deleteConsumerGroupOffsets("mixed", offsets.keySet());
+      deletion.partitionResult(permitted).get();
+      assertThatThrownBy(deletion.partitionResult(denied)::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThat(admin.listConsumerGroupOffsets("mixed").partitionsToOffsetAndMetadata().get())
+          .isEmpty();
+
+      cluster.runCommand("access remove deny " + user + " all topic denied").requireSuccess();
+      files.waitForPolicyCopies(cluster);
+      assertThat(admin.listConsumerGroupOffsets("mixed").partitionsToOffsetAndMetadata().get())
+          .containsOnly(Map.entry(denied, new OffsetAndMetadata(1)));
+    }
   }
 
   static Stream<Row> listRows() {
@@ -288,6 +338,14 @@ class KafkaPermissionTest {
             new ConsumerGroupHeartbeatRequestData().setGroupId(NAME).setMemberEpoch(5),
             1,
             "read group"),
+        new Row(
+            new ConsumerGroupHeartbeatRequestData()
+                .setGroupId(NAME)
+                .setMemberEpoch(5)
+                .setSubscribedTopicNames(List.of(NAME)),
+            1,
+            "read group",
+            "describe topic"),
         new Row(
             new OffsetCommitRequestData().setGroupId(NAME).setTopics(List.of(commit)),
             8,
@@ -436,6 +494,29 @@ class KafkaPermissionTest {
 
   private boolean isRefused(Row row, List<String> rules) {
     String user = usersByRules.computeIfAbsent(rules, this::createUser);
+    return countErrors(user, row.request(), row.version()).keySet().stream()
+        .anyMatch(error -> error.name().endsWith("AUTHORIZATION_FAILED"));
+  }
+
+  private Map<Errors, Integer> fetchErrorCounts(
+      String user, String group, List<String> topics, int version) {
+    var entry = new OffsetFetchRequestData.OffsetFetchRequestGroup().setGroupId(group);
+    for (String topic : topics) {
+      entry
+          .topics()
+          .add(
+              new OffsetFetchRequestData.OffsetFetchRequestTopics()
+                  .setName(topic)
+                  .setPartitionIndexes(List.of(0)));
+    }
+    var request = new OffsetFetchRequestData().setGroups(List.of(entry));
+    return countErrors(
+        user,
+        OffsetFetchRequest.Builder.forTopicNames(request, false).build((short) version).data(),
+        version);
+  }
+
+  private Map<Errors, Integer> countErrors(String user, ApiMessage request, int version) {
     Address address = Address.parse(cluster.readState().getBroker(0).kafkaAddress());
     try (var client = new WireClient(address, TestCluster.TIMEOUT, sockets)) {
       client.callApi(WireClient.createHandshake(), 3);
@@ -444,14 +525,13 @@ class KafkaPermissionTest {
           new SaslAuthenticateRequestData()
               .setAuthBytes(("\0" + user + "\0" + PASSWORD).getBytes(UTF_8)),
           2);
-      client.sendRequest(row.request(), row.version());
-      return client.readResponse().errorCounts().keySet().stream()
-          .anyMatch(error -> error.name().endsWith("AUTHORIZATION_FAILED"));
+      client.sendRequest(request, version);
+      return client.readResponse().errorCounts();
     }
   }
 
   private String createUser(List<String> rules) {
-    String user = "user" + usersByRules.size();
+    String user = "user" + userCount++;
     cluster.runCommand("user set " + user, PASSWORD).requireSuccess();
     for (String rule : rules) {
       String line =

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,7 +25,6 @@ import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreatePartitionsOptions;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -319,13 +319,6 @@ class KafkaSecurityTest extends SecuredClusterTest {
               producer.send(new ProducerRecord<>("visible", "value")),
               admin.createTopics(List.of(new NewTopic("other", 1, (short) 3))).all(),
               admin.deleteTopics(List.of("visible")).all(),
-              admin
-                  .listConsumerGroupOffsets(
-                      Map.of(
-                          "alice-1",
-                          new ListConsumerGroupOffsetsSpec()
-                              .topicPartitions(List.of(new TopicPartition("hidden", 0)))))
-                  .all(),
               admin.createPartitions(Map.of("visible", NewPartitions.increaseTo(2))).all(),
               admin.deleteRecords(Map.of(VISIBLE, RecordsToDelete.beforeOffset(1))).all(),
               admin.describeTopics(List.of("hidden")).allTopicNames(),
@@ -342,6 +335,11 @@ class KafkaSecurityTest extends SecuredClusterTest {
           .isInstanceOf(TopicAuthorizationException.class);
       assertThatThrownBy(admin.listConsumerGroupOffsets("other").all()::get)
           .hasCauseInstanceOf(GroupAuthorizationException.class);
+    }
+    config.put("group.id", "alice-1");
+    try (var consumer = createConsumer(config)) {
+      assertThatThrownBy(() -> consumer.committed(Set.of(new TopicPartition("hidden", 0))))
+          .isInstanceOf(TopicAuthorizationException.class);
     }
     assertThat(runKcat("SCRAM-SHA-256", PASSWORD, "-P -t visible").error())
         .contains("Topic authorization failed");

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -64,6 +65,24 @@ record SecurityFiles(Path root) {
 
   Path writePasswordFile(String name, String password) throws IOException {
     return writeClientFile("username=" + name + "\npassword=" + password);
+  }
+
+  Map<String, Object> createKafkaConfig(TestCluster cluster, String user) {
+    return new HashMap<>(
+        Map.of(
+            "bootstrap.servers",
+            cluster.readState().kafkaBootstrap(),
+            "security.protocol",
+            "SASL_SSL",
+            "ssl.truststore.type",
+            "PEM",
+            "ssl.truststore.location",
+            getFile("ca.pem").toString(),
+            "sasl.mechanism",
+            "SCRAM-SHA-512",
+            "sasl.jaas.config",
+            "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
+                .formatted(user, PASSWORD)));
   }
 
   /** Runs curl, whose output ends with the HTTP status. */

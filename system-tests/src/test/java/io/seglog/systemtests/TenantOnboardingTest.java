@@ -14,8 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Base64;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -46,6 +46,7 @@ import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.apache.kafka.common.quota.ClientQuotaFilterComponent;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -301,6 +302,26 @@ class TenantOnboardingTest {
         .hasMessageContaining("no effect");
   }
 
+  /** Strimzi's user operator names all four of Kafka's keys in each change. */
+  @Test
+  void ignoresRemovalOfUnsupportedQuota() throws Exception {
+    var entity = new ClientQuotaEntity(Map.of("user", "managed"));
+    var removals =
+        List.of(
+            new ClientQuotaAlteration.Op("request_percentage", null),
+            new ClientQuotaAlteration.Op("controller_mutation_rate", null));
+    var operations = new ArrayList<>(removals);
+    operations.add(new ClientQuotaAlteration.Op("producer_byte_rate", 1e6));
+
+    admin.alterClientQuotas(List.of(new ClientQuotaAlteration(entity, operations))).all().get();
+    admin.alterClientQuotas(List.of(new ClientQuotaAlteration(entity, removals))).all().get();
+
+    var filter =
+        ClientQuotaFilter.contains(List.of(ClientQuotaFilterComponent.ofEntity("user", "managed")));
+    assertThat(admin.describeClientQuotas(filter).entities().get())
+        .containsOnly(Map.entry(entity, Map.of("producer_byte_rate", 1e6)));
+  }
+
   private void addFileUser(String name, String accessLine) throws IOException {
     long userReloadCount = countReloads("users.conf");
     long ruleReloadCount = countReloads("access.conf");
@@ -401,21 +422,7 @@ class TenantOnboardingTest {
   }
 
   private Map<String, Object> createConfig(String user) {
-    return new HashMap<>(
-        Map.of(
-            "bootstrap.servers",
-            cluster.readState().kafkaBootstrap(),
-            "security.protocol",
-            "SASL_SSL",
-            "ssl.truststore.type",
-            "PEM",
-            "ssl.truststore.location",
-            files.getFile("ca.pem").toString(),
-            "sasl.mechanism",
-            "SCRAM-SHA-512",
-            "sasl.jaas.config",
-            "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
-                .formatted(user, PASSWORD)));
+    return files.createKafkaConfig(cluster, user);
   }
 
   private String readLogs() {

@@ -47,6 +47,10 @@ record ClientQuotaHandler(AccessApis access) {
               Quota.CREATE_RATE,
               Quota.CREATE_RATE));
 
+  /** These are never stored, so their removal changes nothing. */
+  private static final List<String> UNSUPPORTED_KAFKA_KEYS =
+      List.of("request_percentage", "controller_mutation_rate");
+
   void registerApis(ApiRegistry registry) {
     registry.registerApi(
         ApiKeys.DESCRIBE_CLIENT_QUOTAS, 1, DescribeClientQuotasRequest.class, this::describeQuotas);
@@ -170,6 +174,9 @@ record ClientQuotaHandler(AccessApis access) {
             .setName(entity.getOrDefault(USER, AccessChanges.CLIENT_PREFIX + clientId));
     var keys = new HashSet<String>();
     for (AlterClientQuotasRequestData.OpData operation : entry.ops()) {
+      if (operation.remove() && UNSUPPORTED_KAFKA_KEYS.contains(operation.key())) {
+        continue;
+      }
       var limit = AccessLimit.newBuilder().setClientId(clientId).setKey(parseKey(operation.key()));
       if (!keys.add(operation.key())) {
         throw new InvalidRequestException("quota " + operation.key() + " is changed twice");

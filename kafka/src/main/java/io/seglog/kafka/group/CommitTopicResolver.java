@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
@@ -31,7 +32,7 @@ import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds and authorizes the names for the topic ids in one connection's commits, and keeps their
+ * Authorizes the topics of one connection's commits, finds the names for ids, and keeps their
  * order. The group knows the topics that it uses, also in a shard outage, so only others need a
  * lookup. Confined to the connection's loop.
  */
@@ -58,18 +59,29 @@ final class CommitTopicResolver {
     queue.<OffsetCommitRequest>startOrQueueTask(
         done -> {
           if (request.version() <= LAST_VERSION_WITH_NAMES) {
-            handler.accept(request, callback);
+            runNamedTopics(request, handler, callback);
             done.accept(request);
           } else {
             resolveTopics(
                 request.data(),
                 errors -> {
-                  runResolvedTopics(request.data(), errors, handler, callback);
+                  runResolvedTopics(request, errors, handler, callback);
                   done.accept(request);
                 });
           }
         },
         _ -> {});
+  }
+
+  private void runNamedTopics(
+      OffsetCommitRequest request, Handler handler, Consumer<ApiMessage> callback) {
+    List<Errors> errors =
+        request.data().topics().stream().map(topic -> checkPermission(topic.name())).toList();
+    if (errors.contains(Errors.TOPIC_AUTHORIZATION_FAILED)) {
+      runResolvedTopics(request, errors, handler, callback);
+    } else {
+      handler.accept(request, callback);
+    }
   }
 
   /** Sets the name of each topic, or reports an error at its index. */
@@ -140,21 +152,32 @@ final class CommitTopicResolver {
     if (name.isEmpty()) {
       return Errors.UNKNOWN_TOPIC_ID;
     }
-    TopicAuthorizer authorizer = connection.getAuthorizer();
-    if (authorizer != null && authorizer.checkName(Permission.READ, name).isFailure()) {
-      return Errors.TOPIC_AUTHORIZATION_FAILED;
+    Errors error = checkPermission(name);
+    if (error == Errors.NONE) {
+      topic.setName(name);
     }
-    topic.setName(name);
-    return Errors.NONE;
+    return error;
+  }
+
+  private Errors checkPermission(String name) {
+    TopicAuthorizer authorizer = connection.getAuthorizer();
+    return authorizer != null && authorizer.checkName(Permission.READ, name).isFailure()
+        ? Errors.TOPIC_AUTHORIZATION_FAILED
+        : Errors.NONE;
   }
 
   private static void runResolvedTopics(
-      OffsetCommitRequestData commit,
+      OffsetCommitRequest request,
       List<Errors> errors,
       Handler handler,
       Consumer<ApiMessage> callback) {
+    OffsetCommitRequestData commit = request.data();
     List<OffsetCommitRequestTopic> topics = commit.topics();
-    commit.setTopics(topics.stream().filter(topic -> !topic.name().isEmpty()).toList());
+    commit.setTopics(
+        IntStream.range(0, topics.size())
+            .filter(index -> errors.get(index) == Errors.NONE)
+            .mapToObj(topics::get)
+            .toList());
     Consumer<ApiMessage> respond =
         response -> {
           Iterator<OffsetCommitResponseTopic> resolved =
@@ -172,13 +195,15 @@ final class CommitTopicResolver {
     if (commit.topics().isEmpty()) {
       respond.accept(new OffsetCommitResponseData());
     } else {
-      handler.accept(new OffsetCommitRequest(commit, LAST_VERSION_WITH_NAMES), respond);
+      short version = (short) Math.min(request.version(), LAST_VERSION_WITH_NAMES);
+      handler.accept(new OffsetCommitRequest(commit, version), respond);
     }
   }
 
   private static OffsetCommitResponseTopic createRefusal(
       OffsetCommitRequestTopic topic, Errors error) {
     return new OffsetCommitResponseTopic()
+        .setName(topic.name())
         .setPartitions(
             topic.partitions().stream()
                 .map(partition ->

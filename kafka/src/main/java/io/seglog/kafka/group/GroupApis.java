@@ -14,6 +14,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.CommitSendTime;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.security.TopicAuthorizer;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -283,7 +284,18 @@ public record GroupApis(ApiRegistry registry, AdapterContext context, TopicDirec
                 barrier.endCommit();
               });
     } else {
-      barrier.runAfterCommits(() -> runHandler(call.getRequest(), handler, call::sendResponse));
+      TopicAuthorizer authorizer = call.getConnection().getAuthorizer();
+      barrier.runAfterCommits(() -> {
+        if (authorizer == null) {
+          runHandler(call.getRequest(), handler, call::sendResponse);
+        } else {
+          new DeniedTopics(authorizer)
+              .runPermittedTopics(
+                  call.getRequest(),
+                  (permitted, done) -> runHandler(requestClass.cast(permitted), handler, done),
+                  call::sendResponse);
+        }
+      });
     }
   }
 

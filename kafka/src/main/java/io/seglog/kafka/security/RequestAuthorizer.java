@@ -95,13 +95,27 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
     } else if (response instanceof ConsumerGroupDescribeResponseData descriptions) {
       descriptions.groups().forEach(group -> group.members().forEach(this::hideTopicsOfMember));
     } else if (response instanceof OffsetFetchResponseData offsets) {
-      Principal principal = topics.getPrincipal();
-      offsets.setTopics(principal.filterTopics(offsets.topics(), topic -> topic.name()));
-      offsets
-          .groups()
-          .forEach(group ->
-              group.setTopics(principal.filterTopics(group.topics(), topic -> topic.name())));
+      offsets.setTopics(
+          offsets.topics().stream()
+              .filter(topic ->
+                  isVisible(
+                      topic.name(), topic.partitions().stream().map(part -> part.errorCode())))
+              .toList());
+      for (var group : offsets.groups()) {
+        group.setTopics(
+            group.topics().stream()
+                .filter(topic ->
+                    isVisible(
+                        topic.name(), topic.partitions().stream().map(part -> part.errorCode())))
+                .toList());
+      }
     }
+  }
+
+  /** Only a topic that the request has named has {@code TOPIC_AUTHORIZATION_FAILED}. */
+  private boolean isVisible(String topicName, Stream<Short> errorCodes) {
+    return topics.getPrincipal().isAllowed(Permission.DESCRIBE, ResourceKind.TOPIC, topicName)
+        || errorCodes.anyMatch(code -> code == Errors.TOPIC_AUTHORIZATION_FAILED.code());
   }
 
   /** Removes whole payloads, because an assignor's user data repeats the topic names. */
@@ -179,20 +193,15 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
       case SyncGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case HeartbeatRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case LeaveGroupRequestData data -> checkConsumer(data.groupId(), Stream.empty());
-      case ConsumerGroupHeartbeatRequestData data ->
-          checkConsumer(data.groupId(), listSubscribedTopics(data));
-      // From version 10 on, the handler checks the name of each topic id.
-      case OffsetCommitRequestData data when request.version() >= 10 ->
-          checkConsumer(data.groupId(), Stream.empty());
-      case OffsetCommitRequestData data ->
-          checkConsumer(data.groupId(), data.topics().stream().map(topic -> topic.name()));
+      case ConsumerGroupHeartbeatRequestData data -> checkSubscription(data);
+      // The handlers of these three check each topic, through CommitTopicResolver and DeniedTopics.
+      case OffsetCommitRequestData data -> checkConsumer(data.groupId(), Stream.empty());
       case OffsetDeleteRequestData data ->
-          checkGroupsAndTopics(
-              Permission.DELETE,
-              Stream.of(data.groupId()),
-              Permission.READ,
-              data.topics().stream().map(topic -> topic.name()));
-      case OffsetFetchRequestData _ -> checkOffsetFetch((OffsetFetchRequest) request);
+          checkGroups(Permission.DELETE, Stream.of(data.groupId()));
+      case OffsetFetchRequestData _ ->
+          checkGroups(
+              Permission.DESCRIBE,
+              ((OffsetFetchRequest) request).groups().stream().map(group -> group.groupId()));
       case DescribeGroupsRequestData data ->
           checkGroups(Permission.DESCRIBE, data.groups().stream());
       case ConsumerGroupDescribeRequestData data ->
@@ -204,10 +213,13 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
   }
 
   /** The coordinator matches a pattern against all topics, for which the empty name stands. */
-  private static Stream<String> listSubscribedTopics(ConsumerGroupHeartbeatRequestData data) {
+  private Errors checkSubscription(ConsumerGroupHeartbeatRequestData data) {
     return data.subscribedTopicRegex() != null && !data.subscribedTopicRegex().isEmpty()
-        ? Stream.of("")
-        : Stream.ofNullable(data.subscribedTopicNames()).flatMap(List::stream);
+        ? checkConsumer(data.groupId(), Stream.of(""))
+        : checkMember(
+            data.groupId(),
+            Permission.DESCRIBE,
+            Stream.ofNullable(data.subscribedTopicNames()).flatMap(List::stream));
   }
 
   /** A producer without a {@code transactionalId} needs only the permissions for its topics. */
@@ -240,26 +252,11 @@ record RequestAuthorizer(TopicAuthorizer topics) implements CallGuard {
   }
 
   private Errors checkConsumer(String group, Stream<String> topicNames) {
-    return checkGroupsAndTopics(Permission.READ, Stream.of(group), Permission.READ, topicNames);
+    return checkMember(group, Permission.READ, topicNames);
   }
 
-  private Errors checkOffsetFetch(OffsetFetchRequest request) {
-    return checkGroupsAndTopics(
-        Permission.DESCRIBE,
-        request.groups().stream().map(group -> group.groupId()),
-        Permission.DESCRIBE,
-        request.groups().stream()
-            .flatMap(group -> Stream.ofNullable(group.topics()))
-            .flatMap(List::stream)
-            .map(topic -> topic.name()));
-  }
-
-  private Errors checkGroupsAndTopics(
-      Permission groupPermission,
-      Stream<String> groups,
-      Permission topicPermission,
-      Stream<String> topicNames) {
-    Errors groupError = checkGroups(groupPermission, groups);
+  private Errors checkMember(String group, Permission topicPermission, Stream<String> topicNames) {
+    Errors groupError = checkGroups(Permission.READ, Stream.of(group));
     return groupError != Errors.NONE
             || topicNames.allMatch(name -> topics.checkName(topicPermission, name).isSuccess())
         ? groupError
