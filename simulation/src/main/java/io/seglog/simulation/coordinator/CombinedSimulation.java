@@ -142,8 +142,9 @@ public final class CombinedSimulation implements SeededSimulation {
       for (Feature feature : Feature.values()) {
         double probability =
             switch (feature) {
-              case COMPACTED, TRIMMED -> 0.5;
+              case COMPACTED, TRIMMED -> 0.6;
               case EXPIRING -> 0.2;
+              case MANY_KEYS -> features.contains(Feature.COMPACTED) ? 0.7 : 0;
               case LARGE_SEGMENTS -> scenario.hasLimits() ? 1 : 0;
               case RECREATED -> topics.isEmpty() ? 0 : 0.25;
             };
@@ -154,7 +155,7 @@ public final class CombinedSimulation implements SeededSimulation {
       // The number selects the shard.
       String name =
           features.stream()
-              .filter(feature -> feature != Feature.LARGE_SEGMENTS)
+              .filter(feature -> feature.compareTo(Feature.RECREATED) <= 0)
               .map(feature -> "-" + feature.name().toLowerCase(Locale.ROOT))
               .collect(
                   Collectors.joining("", "t" + topics.size() + sampler.drawInteger(0, 99), ""));

@@ -25,7 +25,6 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Commits, aborts and abandons random transactions, and records them in the history. */
 final class RandomProducer extends TransactionRequests {
-  static final int KEY_COUNT = 8;
 
   /** A late InitProducerId, a timeout or a recreated topic causes these. */
   private static final Set<Errors> EXPECTED_ERRORS =

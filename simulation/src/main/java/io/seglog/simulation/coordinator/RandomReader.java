@@ -56,6 +56,9 @@ abstract sealed class RandomReader {
   /** Describes the reader if it knows that it is below {@code endOffset}. */
   abstract Optional<String> findLag(long endOffset);
 
+  /** Starts a new pass at the start offset, if that needs no response to a running request. */
+  void requestRewind() {}
+
   void recordEnd() {
     if (pass != null) {
       pass.recordEnd();
@@ -186,6 +189,11 @@ abstract sealed class RandomReader {
       super(workload, topic, isolation);
       rewindReader();
       workload.repeatAction(1000, 20_000, this::rewindReader);
+    }
+
+    @Override
+    void requestRewind() {
+      rewindReader();
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.seglog.simulation.coordinator;
 
+import io.seglog.client.admin.TopicDescription;
 import io.seglog.history.TransactionHistory;
 import io.seglog.protocol.Isolation;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.message.ShardInfo;
+import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -28,6 +32,9 @@ final class ShardLossRound {
 
   /** The time after a commit in which a healthy cluster writes all its markers. */
   private static final Duration MARKER_DELAY = Duration.ofSeconds(11);
+
+  private static final Duration TRIM_PAUSE = Duration.ofSeconds(6);
+  private static final String SEAL_COUNTER = "replication_leader_seals";
 
   /** The number of initial shards that store each transactional id. */
   private static final int REGISTER_COPY_COUNT = 3;
@@ -59,14 +66,17 @@ final class ShardLossRound {
     cluster.getOperator().waitUntilHealthy();
     TransactionHistory history = cluster.getHistory().getTransactions();
     Runnable permitTornTransactions = history.prepareRegisterLoss();
-    simulator.runFor(MARKER_DELAY);
+    simulator.runFor(MARKER_DELAY.minus(TRIM_PAUSE));
+    // Compaction then follows the last trim, and no further one hides what the recovery reverts.
+    workload.isTrimming = sampler.drawBoolean(0.2);
+    simulator.runFor(TRIM_PAUSE);
     List<ShardInfo> earlierShards = operator.listShards();
-    ShardInfo shard = sampler.drawElement(earlierShards);
+    ShardInfo shard = selectShard(earlierShards);
     history.beginRecovery();
     // These follow from an id that has vanished or reverted.
     var registerErrors = List.of(Errors.INVALID_PRODUCER_ID_MAPPING);
     boolean hadLostRegisters = !workload.excusedErrors.addAll(registerErrors);
-    if (sampler.drawBoolean(0.6)) {
+    if (sampler.drawBoolean(0.5)) {
       loseAllButDeposedLeader(shard);
     } else {
       cluster.countEvent("losses_of_all_voters");
@@ -74,6 +84,8 @@ final class ShardLossRound {
     }
     phases.awaitAbsence(operator::advanceRecoveries);
     phases.awaitRecovery();
+
+    workload.readers.forEach(RandomReader::requestRewind);
     if (haveLostRegisters(earlierShards, operator.listShards())) {
       cluster.countEvent("register_losses");
       phases.awaitAbsence(operator::abortUnknownTransactions);
@@ -86,6 +98,30 @@ final class ShardLossRound {
     permitRevertedDeletions();
     simulator.runFor(sampler.drawDuration(10, 5000));
     phases.awaitAbsence(operator::resumeCleanup);
+    workload.isTrimming = true;
+  }
+
+  /** Prefers a shard whose leader also leads one of its ranges, and so can propose rolls alone. */
+  private ShardInfo selectShard(List<ShardInfo> shards) {
+    ShardInfo selected = sampler.drawElement(shards);
+    for (TransactionTopic topic : sampler.drawElements(workload.topics, workload.topics.size())) {
+      Result<TopicDescription> description =
+          simulator.awaitResult(done -> workload.admin.describeTopic(topic.name, done));
+      int hash = TopicNames.hashName(topic.name);
+      for (ShardInfo shard : shards) {
+        if (description.isSuccess()
+            && !topic.isRecreated()
+            && shard.getFirstHash() <= hash
+            && hash <= shard.getLastHash()) {
+          selected = shard;
+          if (description.getValue().ranges().getFirst().route().getLeaderId()
+              == shard.getLeaderId()) {
+            return shard;
+          }
+        }
+      }
+    }
+    return selected;
   }
 
   private void loseAllButDeposedLeader(ShardInfo shard) {
@@ -101,6 +137,10 @@ final class ShardLossRound {
                 .filter(machine -> !machine.equals(leader.getMachine()))
                 .map(SimulatedMachine::getHostName)
                 .toList();
+    // The leader has then frozen a segment, and is about to propose its seal.
+    Metrics metrics = leader.getMachine().getProcess().getMetrics();
+    long sealCount = metrics.getValue(SEAL_COUNTER);
+    simulator.tryRunUntil(() -> metrics.getValue(SEAL_COUNTER) > sealCount, Duration.ofSeconds(5));
     LOG.info("isolating {}, the leader of shard {}", leader, shard.getShardId());
     simulator.getNetwork().partitionHosts(List.of(leader.toString()), otherHosts);
     simulator.runFor(sampler.drawDuration(300, 12_000));
@@ -109,7 +149,7 @@ final class ShardLossRound {
     destroyRaftFiles(
         shard,
         shard.getVoterIdsList().stream().filter(brokerId -> brokerId != leader.getId()).toList());
-    if (sampler.drawBoolean(0.5)) {
+    if (sampler.drawBoolean(0.25)) {
       leader.restartProcess();
     }
     simulator.getNetwork().healPartitions();
@@ -118,7 +158,7 @@ final class ShardLossRound {
   private void destroyRaftFiles(ShardInfo shard, List<Integer> brokerIds) {
     List<SimulatedBroker> brokers =
         brokerIds.stream().flatMap(brokerId -> cluster.findBroker(brokerId).stream()).toList();
-    if (sampler.drawBoolean(0.5)) {
+    if (sampler.drawBoolean(0.35)) {
       LOG.info("deleting the snapshots of shard {} on {}", shard.getShardId(), brokers);
       RaftFileLoss.deleteSnapshots(brokers, shard.getShardId());
     } else {

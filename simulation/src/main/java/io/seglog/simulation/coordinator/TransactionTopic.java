@@ -17,6 +17,8 @@ final class TransactionTopic {
     TRIMMED,
     EXPIRING,
     RECREATED,
+    /** Lets most records outlast many compaction passes. */
+    MANY_KEYS,
     /** Keeps the number of segments far below any limit. */
     LARGE_SEGMENTS
   }
@@ -43,6 +45,10 @@ final class TransactionTopic {
 
   boolean isRecreated() {
     return hasFeature(Feature.RECREATED);
+  }
+
+  int getKeyCount() {
+    return hasFeature(Feature.MANY_KEYS) ? 2000 : 8;
   }
 
   TopicRange getRange() {

@@ -52,6 +52,7 @@ final class TransactionWorkload {
   final Set<Errors> excusedErrors = EnumSet.noneOf(Errors.class);
 
   boolean isRunning = true;
+  boolean isTrimming = true;
 
   private final Sampler sampler;
   private final TransactionHistory history;
@@ -118,7 +119,7 @@ final class TransactionWorkload {
   Value addRecord(Transaction transaction, TransactionTopic topic) {
     long key =
         topic.hasFeature(TransactionTopic.Feature.COMPACTED)
-            ? sampler.drawInteger(1, RandomProducer.KEY_COUNT)
+            ? sampler.drawInteger(1, topic.getKeyCount())
             : TransactionHistory.NONE;
     return new Value(key, transaction.addRecord(topic.name, key), cluster.getNanoTime());
   }
@@ -178,7 +179,7 @@ final class TransactionWorkload {
         ClientMethods.LATEST_TIMESTAMP,
         Isolation.READ_UNCOMMITTED,
         end -> {
-          if (end.isSuccess()) {
+          if (end.isSuccess() && isTrimming) {
             long offset = end.getValue().getOffset() - sampler.drawLogUniform(1, 200) + 1;
             topic.recordTrim(offset);
             admin.trimRange(range, Math.max(0, offset), _ -> {});
