@@ -58,7 +58,8 @@ final class ParticipantMutationTest {
             RULES + "keepsTransactionOpenAcrossSealUntilItsOutcome",
             "leader/OutcomeWatch",
             "readOutcome(() -> {});",
-            "applyOutcome(TransactionOutcome.TRANSACTION_ABORTED);"),
+            "context.peers().getEventLoop()"
+                + ".execute(() -> applyOutcome(TransactionOutcome.TRANSACTION_ABORTED));"),
         createMutation(
             RULES + "keepsTransactionOpenAcrossSealUntilItsOutcome",
             "producer/TransactionTable",
