@@ -38,6 +38,18 @@ def check_rendering(chart: Path) -> None:
         result = subprocess.run(["helm", "template", chart, "--set", values], capture_output=True, text=True)
         assert result.returncode != 0 and expected_text in result.stderr, f"values={values}: {result.stderr}"
     check_oauth_files(chart)
+    check_names(chart, insecure)
+
+
+def check_names(chart: Path, values: str) -> None:
+    """YAML takes no name for a number or a boolean, and each name of an object fits into a label."""
+    for release in ("no", "x" * 52):
+        manifest = run_program("helm", "template", release, chart, "--namespace", "123", "--set", values)
+        assert not re.search(r"[Nn]ame(space)?: (no|123)\s*[,}\n]", manifest), f"release={release}: a name is not quoted"
+        assert not re.search(r'\n  name: "?[-a-z0-9]{64}', manifest), f"release={release}: a name exceeds 63 characters"
+    for release in ("123", "x" * 53):
+        result = subprocess.run(["helm", "template", release, chart, "--set", values], capture_output=True, text=True)
+        assert result.returncode != 0 and "must start with a letter" in result.stderr, f"release={release}: {result.stderr}"
 
 
 def check_oauth_files(chart: Path) -> None:

@@ -1,7 +1,7 @@
 apiVersion: v1
 kind: ServiceAccount
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "seglog.labels" . | nindent 4 }}
 ---
 # A pod reads the topology labels of its node.
@@ -23,7 +23,7 @@ roleRef:
   kind: ClusterRole
   name: seglog:{{ .Release.Namespace }}:{{ .Release.Name }}
 subjects:
-  - {kind: ServiceAccount, name: {{ .Release.Name }}, namespace: {{ .Release.Namespace }}}
+  - {kind: ServiceAccount, name: {{ quote .Release.Name }}, namespace: {{ quote .Release.Namespace }}}
 {{- if .Values.security.secretName }}
 ---
 apiVersion: v1

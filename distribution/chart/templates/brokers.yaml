@@ -1,8 +1,12 @@
+{{- /* The name of a service starts with a letter, and a pod's revision label adds 11 characters. */}}
+{{- if not (regexMatch "^[a-z][-a-z0-9]{0,51}$" .Release.Name) }}
+{{- fail (printf "release name %s must start with a letter, and have at most 52 letters, digits and hyphens" .Release.Name) }}
+{{- end }}
 {{- $scheme := .Values.security.secretName | empty | ternary "HTTP" "HTTPS" }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "seglog.brokerLabels" . | nindent 4 }}
 spec:
   serviceName: {{ .Release.Name }}-brokers
@@ -18,7 +22,7 @@ spec:
       annotations: {{ toJson .Values.podAnnotations }}
     spec:
       {{- include "seglog.pod" . | nindent 6 }}
-      serviceAccountName: {{ .Release.Name }}
+      serviceAccountName: {{ quote .Release.Name }}
       # After the wait, the broker hands its work over for up to 60 seconds.
       terminationGracePeriodSeconds: {{ add .Values.safeStopTimeoutSeconds 90 }}
       topologySpreadConstraints:
@@ -140,7 +144,7 @@ spec:
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "seglog.labels" . | nindent 4 }}
 spec:
   maxUnavailable: 1

@@ -3,7 +3,7 @@
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ .Release.Name }}-init-{{ printf "%s %t %s" .Chart.Version .Release.IsInstall (toJson .Values) | sha256sum | trunc 8 }}
+  name: {{ trunc 49 .Release.Name }}-init-{{ printf "%s %t %s" .Chart.Version .Release.IsInstall (toJson .Values) | sha256sum | trunc 8 }}
   labels: {{- include "seglog.labels" . | nindent 4 }}
 spec:
   backoffLimit: 100

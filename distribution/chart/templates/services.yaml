@@ -15,7 +15,7 @@ spec:
 apiVersion: v1
 kind: Service
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ quote .Release.Name }}
   labels: {{- include "seglog.labels" . | nindent 4 }}
 spec:
   selector: {{- include "seglog.brokerLabels" . | nindent 4 }}

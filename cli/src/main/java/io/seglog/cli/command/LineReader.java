@@ -1,7 +1,10 @@
 package io.seglog.cli.command;
 
+import io.seglog.protocol.Failures;
+import io.seglog.protocol.message.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +22,10 @@ final class LineReader {
   private long lineNumber;
   private boolean inputEnded;
 
-  /** Unless {@code raw} is set, removes a leading byte order mark and the CR of each CRLF. */
+  /**
+   * Unless {@code raw} is set, removes a leading UTF-8 byte order mark and the CR of each CRLF, and
+   * refuses that of UTF-16.
+   */
   LineReader(InputStream input, int maxLineSizeBytes, boolean raw) {
     this.input = input;
     this.maxLineSizeBytes = maxLineSizeBytes;
@@ -57,8 +63,21 @@ final class LineReader {
             && Arrays.equals(
                 buffer, startIndex, markEndIndex, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
     byte[] line = Arrays.copyOfRange(buffer, marked ? markEndIndex : startIndex, lineEndIndex);
+    if (lineNumber == 1 && !raw && startsWithUtf16Mark(line)) {
+      throw CommandException.fromFailure(
+          "",
+          Failures.create(
+              ErrorCode.INVALID_REQUEST,
+              "the input starts with the byte order mark of UTF-16; convert it to UTF-8, or pass"
+                  + " --raw to send its bytes"));
+    }
     startIndex = nextStartIndex;
     return line;
+  }
+
+  private static boolean startsWithUtf16Mark(byte[] line) {
+    int firstUnit = line.length < 2 ? 0 : ByteBuffer.wrap(line).getChar();
+    return firstUnit == 0xFEFF || firstUnit == 0xFFFE;
   }
 
   private boolean fillBuffer() throws IOException {

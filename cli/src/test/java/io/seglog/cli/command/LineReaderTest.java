@@ -2,6 +2,7 @@ package io.seglog.cli.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -37,6 +38,13 @@ class LineReaderTest {
   void keepsAllBytesInRawMode() throws IOException {
     assertThat(readLines(BYTE_ORDER_MARK + "a\r\n\r\n", true, 100))
         .containsExactly(BYTE_ORDER_MARK + "a\r", "\r");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\377\376a\0\n", "\376\377\0a\0\n"})
+  void refusesUtf16UnlessRaw(String input) throws IOException {
+    assertThatThrownBy(() -> readLines(input, false, 1)).hasMessageContaining("UTF-16");
+    assertThat(readLines(input, true, 1)).containsExactly(input.replace("\n", ""));
   }
 
   @Test

@@ -25,8 +25,12 @@ import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.security.AuditLog;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
 import org.apache.kafka.common.message.CreatePartitionsResponseData;
@@ -52,6 +56,8 @@ public record TopicCreator(AdminOperations operations) {
       new ApiError(
           Errors.INVALID_REPLICA_ASSIGNMENT,
           "replica assignments are not supported: brokers are chosen for each segment");
+  private static final ApiError DUPLICATE_NAME =
+      new ApiError(Errors.INVALID_REQUEST, "the request names the topic more than once");
 
   public void registerApis(ApiRegistry registry) {
     registry.registerApi(
@@ -100,9 +106,15 @@ public record TopicCreator(AdminOperations operations) {
                 .getState(
                     LeaderSuggester.class,
                     _ -> operations.admin().createLeaderSuggester(/* datacenter= */ ""));
-    FanOut.<CreatableTopic, CreatableTopicResult>collectValues(
-        List.copyOf(request.topics()),
-        (topic, done) -> createTopic(topic, options, suggester, done),
+    FanOut.<List<CreatableTopic>, CreatableTopicResult>collectValues(
+        groupByName(request.topics(), CreatableTopic::name),
+        (entries, done) -> {
+          if (entries.size() > 1) {
+            done.accept(describeOutcome(entries.getFirst().name(), DUPLICATE_NAME));
+          } else {
+            createTopic(entries.getFirst(), options, suggester, done);
+          }
+        },
         results -> {
           var response =
               new CreateTopicsResponseData()
@@ -264,20 +276,32 @@ public record TopicCreator(AdminOperations operations) {
   private void createPartitions(KafkaCall<CreatePartitionsRequest> call) {
     CreatePartitionsRequestData request = call.getRequest().data();
     var options = new Options(request.timeoutMs(), request.validateOnly());
-    FanOut.<CreatePartitionsTopic, CreatePartitionsTopicResult>collectValues(
-        List.copyOf(request.topics()),
-        (topic, done) ->
+    FanOut.<List<CreatePartitionsTopic>, CreatePartitionsTopicResult>collectValues(
+        groupByName(request.topics(), CreatePartitionsTopic::name),
+        (entries, done) -> {
+          CreatePartitionsTopic topic = entries.getFirst();
+          Consumer<ApiError> respond =
+              error ->
+                  done.accept(
+                      new CreatePartitionsTopicResult()
+                          .setName(topic.name())
+                          .setErrorCode(error.error().code())
+                          .setErrorMessage(error.message()));
+          if (entries.size() > 1) {
+            respond.accept(DUPLICATE_NAME);
+          } else {
             operations.alterTopic(
-                topic.name(),
-                info -> planExpansion(topic, info),
-                options,
-                error ->
-                    done.accept(
-                        new CreatePartitionsTopicResult()
-                            .setName(topic.name())
-                            .setErrorCode(error.error().code())
-                            .setErrorMessage(error.message()))),
+                topic.name(), info -> planExpansion(topic, info), options, respond);
+          }
+        },
         results -> call.sendResponse(new CreatePartitionsResponseData().setResults(results)));
+  }
+
+  private static <T> List<List<T>> groupByName(Collection<T> entries, Function<T, String> getName) {
+    return List.copyOf(
+        entries.stream()
+            .collect(Collectors.groupingBy(getName, LinkedHashMap::new, Collectors.toList()))
+            .values());
   }
 
   private static AlterTopic.Builder planExpansion(CreatePartitionsTopic request, TopicInfo topic) {

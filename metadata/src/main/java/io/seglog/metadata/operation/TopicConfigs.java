@@ -172,6 +172,8 @@ public final class TopicConfigs {
           declareInteger("local.retention.ms", -2, -2, Long.MAX_VALUE, NO_TIERED_STORAGE),
           declareInteger("local.retention.bytes", -2, -2, Long.MAX_VALUE, NO_TIERED_STORAGE),
           declareChoice("remote.storage.enable", NO_TIERED_STORAGE, "false"),
+          Setting.ofBoolean("remote.log.copy.disable", false, NO_TIERED_STORAGE),
+          Setting.ofBoolean("remote.log.delete.on.disable", false, NO_TIERED_STORAGE),
           declareChoice(
               "unclean.leader.election.enable", "Only an operator can accept data loss.", "false"));
 

@@ -12,6 +12,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopicConfigsTest {
   @Test
@@ -58,6 +59,23 @@ class TopicConfigsTest {
 
     assertThat(failure.getCode()).isEqualTo(ErrorCode.INVALID_CONFIG);
     assertThat(failure.getMessage()).contains(expectedText);
+  }
+
+  @Test
+  void acceptsTieredStorageKeysWithoutEffect() {
+    assertThat(
+            ConfigEntries.validateEntries(
+                parseConfig("remote.log.copy.disable=false", "remote.log.delete.on.disable=false")))
+        .isNull();
+  }
+
+  @Test
+  @ExpectedToFail("the minimum is documented to prevail, whereas Kafka refuses such a config")
+  void rejectsMinCompactionLagAboveMax() {
+    assertThat(
+            ConfigEntries.validateEntries(
+                parseConfig("min.compaction.lag.ms=2000", "max.compaction.lag.ms=1000")))
+        .isNotNull();
   }
 
   @Test

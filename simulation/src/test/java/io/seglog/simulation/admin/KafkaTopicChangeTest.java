@@ -65,6 +65,21 @@ class KafkaTopicChangeTest extends TopicChangeTestBase {
   }
 
   @Test
+  void refusesOnlyTopicThatRequestNamesTwice() {
+    var response =
+        (CreateTopicsResponseData) client.callApi(buildCreate("twice", "once", "twice"), 7);
+    var expansion = KafkaAdminRequests.buildExpansion("once", 2);
+    expansion.topics().add(expansion.topics().iterator().next().duplicate().setCount(3));
+
+    assertThat(response.topics())
+        .map(topic -> topic.name() + " " + Errors.forCode(topic.errorCode()))
+        .containsExactly("twice INVALID_REQUEST", "once NONE");
+    assertThat(lookUpTopic("twice").isFailure()).isTrue();
+    assertThat(getError(client.callApi(expansion, 3))).isEqualTo(Errors.INVALID_REQUEST);
+    assertThat(lookUpTopic("once").getValue().getRoutesCount()).isOne();
+  }
+
+  @Test
   void refusesNullConfigValue() {
     client.callApi(buildUpdate(TOPIC, RETENTION, "-1"), 1);
     CreateTopicsRequestData creation = buildCreate("archive");

@@ -60,6 +60,18 @@ class KafkaProducerTest {
     assertThat(countAppendedRecords()).isEqualTo(10);
   }
 
+  /** KafkaJS puts all records of a {@code send} for one broker into one request. */
+  @Test
+  @ExpectedToFail("the broker closes the connection at the frame's length, and names no limit")
+  void answersProduceAboveFrameLimit() {
+    fixture.simulator.getNetwork().setMalformedDataExpected(true);
+    SimulatedKafkaClient connection = connectToLeader();
+
+    sendValues(connection, 0, 0, "x".repeat(17 << 20));
+
+    assertThat(connection.awaitResponse()).isPresent();
+  }
+
   @Test
   void raisesHintedEpochForProducerOfFewPartitionsSoThatResendSkipsBackoff() {
     produceValues(connectToLeader(), 0, 0, "first");
