@@ -2,6 +2,8 @@ package io.seglog.simulation.coordinator;
 
 import io.seglog.client.admin.TopicDescription;
 import io.seglog.history.TransactionHistory;
+import io.seglog.metadata.hosting.CapturedLog;
+import io.seglog.metadata.hosting.ShardHost;
 import io.seglog.protocol.Isolation;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
@@ -137,10 +139,8 @@ final class ShardLossRound {
                 .filter(machine -> !machine.equals(leader.getMachine()))
                 .map(SimulatedMachine::getHostName)
                 .toList();
-    // The leader has then frozen a segment, and is about to propose its seal.
-    Metrics metrics = leader.getMachine().getProcess().getMetrics();
-    long sealCount = metrics.getValue(SEAL_COUNTER);
-    simulator.tryRunUntil(() -> metrics.getValue(SEAL_COUNTER) > sealCount, Duration.ofSeconds(5));
+    awaitUncommittedSeal(leader, shard.getShardId());
+
     LOG.info("isolating {}, the leader of shard {}", leader, shard.getShardId());
     simulator.getNetwork().partitionHosts(List.of(leader.toString()), otherHosts);
     simulator.runFor(sampler.drawDuration(300, 12_000));
@@ -153,6 +153,29 @@ final class ShardLossRound {
       leader.restartProcess();
     }
     simulator.getNetwork().healPartitions();
+  }
+
+  /** Runs until {@code leader} has just proposed the seal of a segment that it leads, if soon. */
+  private void awaitUncommittedSeal(SimulatedBroker leader, int shardId) {
+    Metrics metrics = leader.getMachine().getProcess().getMetrics();
+    ShardHost host = leader.findInstance().orElseThrow().controlLoop().shardHost();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      long sealCount = metrics.getValue(SEAL_COUNTER);
+      if (simulator.tryRunUntil(
+              () -> metrics.getValue(SEAL_COUNTER) > sealCount, Duration.ofSeconds(2))
+          && simulator.tryRunUntil(
+              () -> hasUncommittedSeal(host, shardId), Duration.ofMillis(30))) {
+        cluster.countEvent("uncommitted_seals");
+        return;
+      }
+    }
+  }
+
+  private static boolean hasUncommittedSeal(ShardHost host, int shardId) {
+    return host.captureLog(shardId).stream()
+        .flatMap(log -> log.unprovenCommands().stream())
+        .flatMap(batch -> CapturedLog.parseBatch(batch).getCommandsList().stream())
+        .anyMatch(command -> command.getOperation().hasSealAndOpen());
   }
 
   private void destroyRaftFiles(ShardInfo shard, List<Integer> brokerIds) {
