@@ -35,6 +35,14 @@ The checker cannot see an uncommitted trim or delete that a recovery applies, be
 | AddPartitionsToTxn and EndTxn of existing ids got `POLICY_VIOLATION`, and TxnOffsetCommit `INVALID_REQUEST`, at 6 of 12 limit seeds | Full registers refused existing ids. The symptoms ended with the rule that [finishing needs no room](../docs/internals/rules/limits.md). |
 | An id wrote nothing after the load, at 2 of 16 limit seeds | By reading, the documented limit of 64 abort intervals, since the load's ids still filled the registers. The workload now frees them. The producer's error said only that the range "still awaits the register". |
 
+Of 216 further seeds from 3001, four failed. The aim of 10,000 was not reached.
+
+| Seeds | Symptom | Cause | Status |
+|---|---|---|---|
+| 3075 | The status named full registers after the load. | The workload freed the ids only if one new id was refused, and that one had shards with room. | Fixed in the workload |
+| 3107, 3171 | `state_bytes` reached 1.9 and 1.4 times `state.bytes`, with 0.7 and 1.1 MB of groups. | Only `group.memory.bytes` refuses groups, and these seeds leave it at 64 MiB. The description of `state.bytes` says that it refuses them too. | Open, for lack of time |
+| 3213 | A version 1 batch got `OUT_OF_ORDER_SEQUENCE_NUMBER` in a recreated topic just after a recovery. | Not established. An earlier topic of that name may have returned, which the manual allows. | Open, for lack of time |
+
 ## Cost
 
 A warm JVM runs about 0.5 seeds per second on four shared cores, and its profile is flat. So 10,000 seeds need about 45 minutes of 32 cores, by extrapolation.

@@ -130,7 +130,7 @@ final class LimitRound {
       broker.getMachine().getDisk().setTotalBytes(SimulatedDisk.DEFAULT_TOTAL_BYTES);
     }
     for (LimitLoad.Kind kind : LimitLoad.Kind.values()) {
-      if (kind == LimitLoad.Kind.TRANSACTIONAL_ID && load.findRefusal(kind).isPresent()) {
+      if (kind == LimitLoad.Kind.TRANSACTIONAL_ID) {
         // The wait doubles the cost of a seed.
         if (sampler.drawBoolean(0.15)) {
           awaitIdDeletion();
