@@ -9,7 +9,7 @@
 **Cause:** [The fix for restored voters](ops-restoring-lost-voter-deletes-records.md) accepted detected copies only if every voter was one.
 
 **Fix:** A copy is accepted once every voter has answered, none has lost its log, and no voter on original files is ahead of the newest copy. Such a voter omits the uncommitted entries of its own
-leadership, which it may have appended after the others stopped, but not another member's `Rejoin`, which proves that this one has run.
+leadership, which it may have appended after the others stopped, but not another member's `Rejoin`, which proves that this one has run. [A later fix](recovery-moved-majority-stops-five-voters.md) narrowed that to commits and the `Rejoin` entries of copies.
 
 **Not chosen:** The survivor's commit position alone misses its last entry, which can be the only sign that a broker ran after its backup.
 

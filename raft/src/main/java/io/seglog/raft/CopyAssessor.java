@@ -1,7 +1,6 @@
 package io.seglog.raft;
 
 import io.seglog.protocol.message.raft.CopyState;
-import io.seglog.protocol.message.raft.HardState;
 import io.seglog.protocol.message.raft.LogPosition;
 import io.seglog.protocol.message.raft.LogWitness;
 import io.seglog.protocol.message.raft.MemberId;
@@ -10,10 +9,15 @@ import io.seglog.protocol.message.raft.RecoveryState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Decides whether a member on copied files was moved, and counts as restarted. That needs an answer
- * from every voter, of which none has lost its log or has seen more than the newest copy.
+ * from every voter, of which none has lost its log or shows that the copies are behind.
+ *
+ * <p>Every commit is on one of any half of the voters, so moved copies have it. Uncommitted entries
+ * show nothing, since the other voters may have stored them after the copied ones had stopped,
+ * except for the Rejoin entry of a copied member, which was running then.
  */
 final class CopyAssessor {
   private final LocalMember local;
@@ -25,11 +29,20 @@ final class CopyAssessor {
 
   LogWitness describeLog() {
     CopyState state = local.storage.getHardState().getCopyState();
-    boolean isCopied = state == CopyState.COPIED || state == CopyState.COPY_ACCEPTED;
-    return LogWitness.newBuilder()
-        .setCopied(isCopied)
-        .setPosition(isCopied ? local.log.getLastPosition() : findSharedPosition())
-        .build();
+    LogWitness.Builder witness = LogWitness.newBuilder();
+    if (state == CopyState.COPIED || state == CopyState.COPY_ACCEPTED) {
+      return witness.setCopied(true).setPosition(local.log.getLastPosition()).build();
+    }
+    for (long index = local.getCommitIndex() + 1; index <= local.log.getLastIndex(); index++) {
+      RaftEntry entry = local.log.getEntry(index);
+      if (entry.hasRejoin()) {
+        witness
+            .addRejoinsBuilder()
+            .setMember(entry.getRejoin().getMember())
+            .setPosition(local.log.getPosition(index));
+      }
+    }
+    return witness.setPosition(findCommitPosition()).build();
   }
 
   void recordWitness(MemberId sender, RecoveryState senderState, LogWitness witness) {
@@ -40,31 +53,39 @@ final class CopyAssessor {
     witnessesByVoter.put(sender, witness);
     witnessesByVoter.put(local.id, describeLog());
     List<MemberId> voters = local.log.getConfiguration().getVotersList();
-    if (witnessesByVoter.keySet().containsAll(voters)
-        && !LogPositions.isBefore(findLastPosition(true), findLastPosition(false))) {
+    if (!witnessesByVoter.keySet().containsAll(voters)) {
+      return;
+    }
+    // A minority may lack any commit, and the quorum rule tolerates it at any age.
+    boolean isMinority = 2 * voters.stream().filter(this::isCopied).count() < voters.size();
+    if (isMinority || !areCopiesBehind()) {
       local.storage.acceptCopy();
     }
   }
 
-  private LogPosition findLastPosition(boolean isCopied) {
+  private boolean areCopiesBehind() {
+    LogPosition copiedPosition =
+        witnessesByVoter.values().stream()
+            .filter(LogWitness::getCopied)
+            .map(LogWitness::getPosition)
+            .reduce(LogPositions.ZERO, LogPositions::selectLater);
     return witnessesByVoter.values().stream()
-        .filter(witness -> witness.getCopied() == isCopied)
-        .map(LogWitness::getPosition)
-        .reduce(LogPositions.ZERO, LogPositions::selectLater);
+        .flatMap(witness ->
+            Stream.concat(
+                Stream.of(witness.getPosition()),
+                witness.getRejoinsList().stream()
+                    .filter(rejoin -> isCopied(rejoin.getMember()))
+                    .map(LogWitness.UncommittedRejoin::getPosition)))
+        .anyMatch(position -> LogPositions.isBefore(copiedPosition, position));
   }
 
-  /** Omits what this member may have appended as a leader after the others had stopped. */
-  private LogPosition findSharedPosition() {
-    HardState hardState = local.storage.getHardState();
-    long index = local.log.getLastIndex();
-    while (index > local.getCommitIndex() && hardState.getVote().getCandidate().equals(local.id)) {
-      RaftEntry entry = local.log.getEntry(index);
-      if (entry.getTerm() != hardState.getTerm()
-          || (entry.hasRejoin() && !entry.getRejoin().getMember().equals(local.id))) {
-        break;
-      }
-      index--;
-    }
-    return LogPositions.selectLater(local.log.getPosition(index), hardState.getVoteFloor());
+  private boolean isCopied(MemberId member) {
+    return witnessesByVoter.getOrDefault(member, LogWitness.getDefaultInstance()).getCopied();
+  }
+
+  private LogPosition findCommitPosition() {
+    return Stream.of(
+            local.storage.getHardState().getVoteFloor(), local.driver.getKnownCommitPosition())
+        .reduce(local.log.getPosition(local.getCommitIndex()), LogPositions::selectLater);
   }
 }

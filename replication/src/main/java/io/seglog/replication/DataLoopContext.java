@@ -9,11 +9,12 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.storage.SegmentStore;
+import java.util.List;
 
 /**
  * The collaborators that the services of one data loop share.
  *
- * @param isRestored this process has started on a backup of its data directory
+ * @param incarnationsSinceRestore empty unless the data directory was restored from a backup
  */
 public record DataLoopContext(
     int loopIndex,
@@ -27,7 +28,7 @@ public record DataLoopContext(
     Membership membership,
     Placement placement,
     TrafficMeter traffic,
-    boolean isRestored) {
+    List<Long> incarnationsSinceRestore) {
   public DataLoopContext(
       int loopIndex,
       int loopCount,
@@ -51,10 +52,10 @@ public record DataLoopContext(
         membership,
         placement,
         new TrafficMeter(environment.eventLoop(), metadata),
-        /* isRestored= */ false);
+        /* incarnationsSinceRestore= */ List.of());
   }
 
-  public DataLoopContext withRestored(boolean restored) {
+  public DataLoopContext withIncarnationsSinceRestore(List<Long> incarnations) {
     return new DataLoopContext(
         loopIndex,
         loopCount,
@@ -67,7 +68,7 @@ public record DataLoopContext(
         membership,
         placement,
         traffic,
-        restored);
+        incarnations);
   }
 
   public boolean ownsRange(RangeId rangeId) {

@@ -1,13 +1,11 @@
 package io.seglog.server;
 
 import io.seglog.metadata.hosting.bootstrap.PlanAcceptor;
-import io.seglog.metadata.hosting.store.CopyMarker;
 import io.seglog.metadata.hosting.store.RaftStore;
 import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.StorageIdentity;
-import io.seglog.protocol.message.raft.CopyState;
 import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.maintenance.RepairThrottles;
 import io.seglog.runtime.Environment;
@@ -40,7 +38,7 @@ public record BrokerContext(
     BrokerIdentity identity,
     BrokerInfo info,
     boolean isNewStorage,
-    boolean isRestored,
+    List<Long> incarnationsSinceRestore,
     RepairThrottles repairThrottles,
     BrokerTenants brokerTenants,
     MemoryBudget requestMemory,
@@ -92,11 +90,16 @@ public record BrokerContext(
         identity,
         BrokerConfig.createBrokerInfo(settings, storage.getDataLoopCount()),
         storage.getStorageId() == newStorageId,
-        CopyMarker.readState(disk) == CopyState.RESTORED,
+        RestoreHistory.recordIncarnation(disk, identity.getIncarnation()),
         RepairThrottles.fromSettings(settings, environment.clock()),
         new BrokerTenants(environment.clock().getNanoTime()),
         requestMemory,
         security);
+  }
+
+  /** Returns whether the data directory was ever restored from a backup. */
+  public boolean isRestored() {
+    return !incarnationsSinceRestore.isEmpty();
   }
 
   RpcNode createRpcNode(Environment environment) {

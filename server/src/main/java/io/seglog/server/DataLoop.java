@@ -61,7 +61,7 @@ public record DataLoop(
                                 control.router().createLoopService(environment.eventLoop()),
                                 control.membership(),
                                 control.membership().getPlacement())
-                            .withRestored(broker.isRestored()))
+                            .withIncarnationsSinceRestore(broker.incarnationsSinceRestore()))
                     .map(context -> createServices(broker, compaction, control, context))));
   }
 

@@ -37,7 +37,7 @@ final class Quarantine {
   private static final Pattern BROKER_ENTRY_NAME =
       Pattern.compile(
           "(identity(-copy)?|segments-\\d+|raft|producers-\\d+"
-              + "|(membership|groups)\\.hints)(\\.tmp)?");
+              + "|restore-history|(membership|groups)\\.hints)(\\.tmp)?");
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 

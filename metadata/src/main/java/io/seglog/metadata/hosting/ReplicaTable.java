@@ -295,7 +295,10 @@ final class ReplicaTable implements RaftStore.Owner {
       return false;
     }
     // Until the next generation has a leader, another recovery may need the old log.
-    discardOlderLog(shardId, message.hasAppendRequest() ? senderTerm : newestTerm);
+    boolean hasHadLeader =
+        message.hasAppendRequest()
+            || message.getVoteRequest().getLastPosition().getTerm() > senderTerm;
+    discardOlderLog(shardId, hasHadLeader ? senderTerm : newestTerm);
     return senderTerm >= fences.getFenceTerm(shardId) && !hasOlderLog(shardId, senderTerm);
   }
 
@@ -349,13 +352,25 @@ final class ReplicaTable implements RaftStore.Owner {
       return;
     }
     switch (message.getBodyCase()) {
-      case RAFT -> replica.updateNode(node -> node.handleMessage(sender, message.getRaft()));
+      case RAFT -> replica.updateNode(node -> deliverRaftMessage(node, sender, message.getRaft()));
       case MEMBERSHIP_QUERY -> answerMembershipQuery(sender, replica);
       case REMOVED_AT -> deleteReplica(replica, message.getRemovedAt());
       case SUPERSEDING_TERM ->
           fences.raiseFence(message.getShardId(), message.getSupersedingTerm());
       case BODY_NOT_SET -> {}
     }
+  }
+
+  /**
+   * A replica without a log first enters the sender's generation. A pre-vote raises no term, so its
+   * candidate would drop the response as one of an older generation.
+   */
+  private static void deliverRaftMessage(RaftNode node, MemberId sender, RaftMessage message) {
+    long foundingTerm = FoundingTerms.getFoundingTerm(message.getTerm());
+    if (node.getTerm() < foundingTerm) {
+      node.handleMessage(sender, message.toBuilder().clearBody().setTerm(foundingTerm).build());
+    }
+    node.handleMessage(sender, message);
   }
 
   /**

@@ -107,6 +107,7 @@ final class RangeEvidence {
             listCopies(segment.getEpoch()).isEmpty()
                 ? !lists.inventory().isRunning(segment.getReplicas(0))
                     && (!mayLag || countReplicas(segment, lists.inventory()::isExamined) < 2)
+                    && (!isFullyExamined(segment) || canRecoverItself(segment))
                 : canRecoverItself(segment));
   }
 
@@ -118,7 +119,21 @@ final class RangeEvidence {
     ShardInventory inventory = lists.inventory();
     return inventory.isRunning(active.getReplicas(0))
         || countReplicas(active, inventory::isRunning) >= active.getReplicasCount() - 1
-        || countReplicas(active, inventory::isExamined) == active.getReplicasCount();
+        || (isFullyExamined(active) && !isBlockedByRestore(active));
+  }
+
+  private boolean isFullyExamined(SegmentInfo segment) {
+    return countReplicas(segment, lists.inventory()::isExamined) == segment.getReplicasCount();
+  }
+
+  /** A fence quorum counts a restored replica as lost, like a damaged one, and tolerates one. */
+  private boolean isBlockedByRestore(SegmentInfo active) {
+    long outdatedCount = countReplicas(active, lists::isOutdated);
+    return outdatedCount > 1
+        || (outdatedCount == 1
+            && listCopies(active.getEpoch()).stream()
+                .anyMatch(
+                    copy -> copy.replica().getDamaged() && !lists.isOutdated(copy.storage())));
   }
 
   private static long countReplicas(SegmentInfo segment, Predicate<BrokerIdentity> filter) {

@@ -20,6 +20,12 @@ import java.util.stream.IntStream;
  *     return first
  */
 record ReplicaLists(ShardInventory inventory, List<BrokerIdentity> missingStorages) {
+  /** Returns whether {@code storage} was examined, but may lack records that it once stored. */
+  boolean isOutdated(BrokerIdentity storage) {
+    return inventory.isExamined(storage)
+        && missingStorages.contains(storage.toBuilder().clearIncarnation().build());
+  }
+
   /** Returns whether a directory that had all of {@code segment} no longer has any of it. */
   boolean wasDeletedSomewhere(SegmentInfo segment, List<Copy> copies) {
     ReplicaSet listed = ReplicaSet.fromSegment(segment);

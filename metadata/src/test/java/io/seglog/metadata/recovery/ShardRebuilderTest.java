@@ -100,6 +100,43 @@ class ShardRebuilderTest {
     assertThat(formatChain(state)).isEqualTo(expected);
   }
 
+  @ParameterizedTest(name = "{0}")
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          one restored          | 1:0-5@012          | 0   | 0 1:0-@012
+          two restored          | 1:0-5@012          | 01  | 0 1:0-5@012 end=G5
+          restored and damaged  | 1:0-5@02 1:0-5d@1  | 0   | 0 1:0-5@01?2 end=G5
+          one restored, no copy | -                  | 0   | 0 1:0-@012
+          all restored, no copy | -                  | 012 | 0 end=G0
+          """)
+  void endsActiveSegmentIfRestorePreventsFenceQuorum(
+      String name, String replicas, String restoredIds, String expected) {
+    var inventory = new ShardInventory();
+    for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
+      inventory.addPage(
+          createIdentity(brokerId).toBuilder().setIncarnation(-1).build(),
+          ShardInventoryPage.newBuilder().addEntries(createEntry(replicas, brokerId)).build());
+    }
+    List<BrokerIdentity> restored =
+        restoredIds
+            .chars()
+            .mapToObj(id -> createIdentity(id - '0').toBuilder().clearIncarnation().build())
+            .toList();
+    ShardInfo shard =
+        ShardInfo.newBuilder().setLastHash(Integer.MAX_VALUE).setGeneration(1).build();
+
+    var rebuilder =
+        new ShardRebuilder(
+            new RecoverySource("a test", false, () -> createState("1:0-@012"), List.of()),
+            inventory,
+            new ShardRebuilder.Inputs(shard, List.of(), restored));
+
+    assertThat(formatChain(ShardSnapshots.decodeState(0, rebuilder.encodeSnapshot())))
+        .isEqualTo(expected);
+  }
+
   /** The first segment has moved from broker 2, and the second is on the missing disks. */
   @ParameterizedTest
   @ValueSource(strings = {"1:0-5@012", "1:0-5@023"})

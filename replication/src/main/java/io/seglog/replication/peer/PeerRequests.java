@@ -77,9 +77,18 @@ public final class PeerRequests {
 
   /** The durable end offset of a fenced replica, or -1 if {@code broker} has no replica. */
   public record FenceReply(
-      BrokerIdentity broker, long endOffset, boolean damaged, boolean provisional) {
+      BrokerIdentity broker,
+      long endOffset,
+      boolean damaged,
+      boolean provisional,
+      List<Long> incarnationsSinceRestore) {
     public FenceReply(BrokerIdentity broker, long endOffset, boolean damaged) {
-      this(broker, endOffset, damaged, /* provisional= */ false);
+      this(broker, endOffset, damaged, /* provisional= */ false, List.of());
+    }
+
+    /** Returns whether a restore may have removed batches that {@code incarnation} acknowledged. */
+    public boolean isRestoredAfter(long incarnation) {
+      return !incarnationsSinceRestore.isEmpty() && !incarnationsSinceRestore.contains(incarnation);
     }
   }
 
@@ -223,7 +232,8 @@ public final class PeerRequests {
         response.getBroker(),
         response.getEndOffsets(index),
         response.getDamagedIndexesList().contains(index),
-        response.getProvisional());
+        response.getProvisional(),
+        response.getIncarnationsSinceRestoreList());
   }
 
   private void sendSeals(Endpoint endpoint, List<AppliedSeal> items) {

@@ -49,8 +49,11 @@ final class FenceQuorum {
     if (responder.equals(named)) {
       replies[index] = Reply.ORIGINAL;
     } else {
-      // Damage that a restart has found may hide any number of batches.
-      boolean lost = responder.getStorageId() != named.getStorageId() || reply.damaged();
+      // A restore, or damage that a restart has found, may hide any number of batches.
+      boolean lost =
+          responder.getStorageId() != named.getStorageId()
+              || reply.damaged()
+              || reply.isRestoredAfter(named.getIncarnation());
       replies[index] = lost ? Reply.LOST : Reply.RESTARTED;
       if (responder.getStorageId() != named.getStorageId()) {
         return;

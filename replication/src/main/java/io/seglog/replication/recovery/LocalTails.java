@@ -48,8 +48,9 @@ final class LocalTails {
     return new PeerRequests.FenceReply(
         context.loop().identity(),
         getEndOffset(segmentId),
-        // A backup may lack any number of the batches that its earlier process has acknowledged.
-        context.loop().isRestored() || (stored != null && stored.isDamaged()));
+        stored != null && stored.isDamaged(),
+        /* provisional= */ false,
+        context.loop().incarnationsSinceRestore());
   }
 
   void readChunk(SegmentId segmentId, long offset, Consumer<Result<ByteBuf>> callback) {

@@ -81,8 +81,9 @@ class RestoredVoterTest {
   }
 
   /** The shard keeps its quorum, and one replica of the active segment has missed its end. */
-  @Test
-  void sealsNoSegmentCleanlyByRestoredAndShorterReplica() throws IOException {
+  @ParameterizedTest(name = "restarts={0}")
+  @ValueSource(booleans = {false, true})
+  void sealsNoSegmentCleanlyByRestoredAndShorterReplica(boolean restarts) throws IOException {
     var fixture = new RecoveryFixture(SEED, 9);
     fixture.createTopic(TOPIC, 24, Map.of());
     fixture.appendRecords(TOPIC, 24, 1);
@@ -111,6 +112,10 @@ class RestoredVoterTest {
     restoreBackup(replicas.getFirst(), backups.getFirst(), /* isDeclared= */ true);
     replicas.forEach(SimulatedBroker::startIfStopped);
     fixture.runSeconds(15);
+    if (restarts) {
+      replicas.getFirst().restartProcess();
+      fixture.runSeconds(5);
+    }
     assertThat(fixture.declareLost(replicas.get(1), false)).matches(Result::isSuccess);
 
     fixture.followAdviceUntilAvailable();
@@ -120,6 +125,70 @@ class RestoredVoterTest {
     fixture.sendRecord(TOPIC, rangeIndex, 0);
     fixture.awaitAppends();
     assertThat(fixture.appendFailures).isEmpty();
+  }
+
+  @ParameterizedTest(name = "restoredCount={0}")
+  @ValueSource(ints = {2, 3})
+  void servesEveryRangeAfterRecoveryFromRestoredDirectories(int restoredCount) throws IOException {
+    RecoveryFixture fixture = createFixture(3, Map.of());
+    List<SimulatedBroker> voters = fixture.listVoters();
+    List<SimulatedDisk.Snapshot> backups = createBackups(voters);
+    voters.forEach(broker -> broker.getMachine().killProcess());
+    for (int index = 0; index < restoredCount; index++) {
+      restoreBackup(voters.get(index), backups.get(index), /* isDeclared= */ true);
+    }
+    voters.forEach(SimulatedBroker::startIfStopped);
+
+    fixture.recoverShard();
+
+    fixture.restartProducer();
+    fixture.appendRecords(TOPIC, RANGE_COUNT, 1);
+    fixture.verifyAllRecords();
+  }
+
+  /** A broker without the shard's log has no Raft state that records its restore. */
+  @Test
+  void countsRestoredNonVoterAsMissingAfterRestart() throws IOException {
+    RecoveryFixture fixture = createFixture(5, Map.of());
+    List<SimulatedBroker> majority = fixture.listMajority();
+    SimulatedBroker restored = fixture.listOtherBrokers(fixture.listVoters()).getFirst();
+    SimulatedDisk.Snapshot backup = createBackups(List.of(restored)).getFirst();
+    fixture.appendRecords(TOPIC, RANGE_COUNT, 5);
+    restoreBackup(restored, backup, /* isDeclared= */ true);
+    fixture.destroyRaftFiles(majority);
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(5);
+    restored.restartProcess();
+    fixture.runSeconds(5);
+
+    assertThat(fixture.recoverShard().getReport().getMissingBrokerIdsList())
+        .contains(restored.getId());
+  }
+
+  @ParameterizedTest(name = "isRestored={0}")
+  @ValueSource(booleans = {false, true})
+  void resumesRecoveredShardAfterRestartWithOneVoterWithoutItsLog(boolean isRestored)
+      throws IOException {
+    RecoveryFixture fixture = createFixture(3, Map.of());
+    List<SimulatedBroker> voters = fixture.listVoters();
+    SimulatedDisk.Snapshot backup = createBackups(voters).getLast();
+    fixture.destroyRaftFiles(voters.subList(0, 2));
+    voters.forEach(SimulatedBroker::startIfStopped);
+    int generation = fixture.recoverShard().getNumber();
+    fixture.resumeCleanup(/* deletesUnlisted= */ false);
+    fixture.awaitHealth();
+
+    voters.forEach(broker -> broker.getMachine().killProcess());
+    if (isRestored) {
+      restoreBackup(voters.getLast(), backup, /* isDeclared= */ true);
+    } else {
+      fixture.destroyRaftFiles(List.of(voters.getLast()));
+    }
+    voters.forEach(SimulatedBroker::startIfStopped);
+
+    fixture.awaitHealth();
+    assertThat(fixture.getShard().getGeneration()).isEqualTo(generation);
+    fixture.verifyAllRecords();
   }
 
   @ParameterizedTest(name = "brokerCount={0}")
@@ -202,9 +271,12 @@ class RestoredVoterTest {
       voters.get(index).startIfStopped();
       fixture.awaitHealth();
     }
+    // These segments follow every restore.
+    fixture.appendRecords(TOPIC, RANGE_COUNT, 1);
     voters.forEach(SimulatedBroker::restartProcess);
 
     fixture.awaitHealth();
+    fixture.appendRecords(TOPIC, RANGE_COUNT, 1);
     assertThat(fixture.getShard().getGeneration()).isZero();
     fixture.verifyAllRecords();
   }
