@@ -18,4 +18,4 @@ The commit index is not stored. The vote floor is, and equals the commit index a
 An omitted command can change the outcome of a later one. A creation after an omitted delete would be recorded as refused, and the replicas of that topic would be deletable. Such a creation is omitted too,
 and the topic is found like any other that the source lacks.
 
-An uncommitted offset commit is applied. Its sender had processed those records and got an unknown outcome, whereas omitting a committed one makes an exactly-once job repeat its work.
+An uncommitted offset commit of a member is applied, but [no possible reset](bugs/recovery-applies-uncommitted-reset.md) that raises an offset. The member had processed those records and got an unknown outcome, whereas omitting a committed one makes an exactly-once job repeat its work.

@@ -6,15 +6,19 @@ import io.seglog.metadata.state.Topic;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.CommitOffsets;
 import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.CompactionConfig;
 import io.seglog.protocol.message.CreateTopic;
+import io.seglog.protocol.message.GroupOffsets;
 import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.OperationResult;
 import io.seglog.protocol.message.ShardRecoveryReport;
 import io.seglog.protocol.message.TopicConfig;
 import io.seglog.protocol.message.shard.Command;
 import io.seglog.protocol.message.shard.CommandBatch;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -45,7 +49,9 @@ final class UnprovenCommands {
       CommandBatch header = batch.toBuilder().clearCommands().build();
       for (Command command : batch.getCommandsList()) {
         if (isSafe(command, batch)) {
-          state.applyBatch(header.toBuilder().addCommands(command).build(), ShardListener.NONE);
+          state.applyBatch(
+              header.toBuilder().addCommands(omitForwardResets(command)).build(),
+              ShardListener.NONE);
         }
       }
     }
@@ -84,6 +90,46 @@ final class UnprovenCommands {
       // The outcome was decided before this command was proposed.
       default -> command.hasEndPendingOffsets();
     };
+  }
+
+  /**
+   * A member has processed the records before its commit. Any other commit may be a reset that
+   * skips unread records, so it keeps only the offsets that do not exceed a stored one.
+   */
+  private Command omitForwardResets(Command command) {
+    CommitOffsets commit = command.getOperation().getCommitOffsets();
+    if (commit.getOffsetsCount() == 0) {
+      return command;
+    }
+    Result<OperationResult> read =
+        state.executeRead(
+            Operation.newBuilder().setFetchOffsets(commit.getWriter().getKey()).build());
+    GroupOffsets stored =
+        read.isSuccess() ? read.getValue().getGroupOffsets() : GroupOffsets.getDefaultInstance();
+    // One command can combine a reset with the first join or the last leave.
+    if (stored.getHasMembers() && commit.getHasMembers()) {
+      return command;
+    }
+    Map<Integer, Long> storedOffsets =
+        stored.getOffsetsList().stream()
+            .collect(Collectors.toMap(CommittedOffset::getRangeIndex, CommittedOffset::getOffset));
+    List<CommittedOffset> keptOffsets =
+        commit.getOffsetsList().stream()
+            .filter(offset ->
+                offset.getOffset() <= storedOffsets.getOrDefault(offset.getRangeIndex(), -1L))
+            .toList();
+    if (keptOffsets.size() == commit.getOffsetsCount()) {
+      return command;
+    }
+    Command.Builder limited = command.toBuilder();
+    // A range without an offset still needs the start position that the reset would delete.
+    limited
+        .getOperationBuilder()
+        .getCommitOffsetsBuilder()
+        .clearStartChanges()
+        .clearOffsets()
+        .addAllOffsets(keptOffsets);
+    return limited.build();
   }
 
   private boolean checkTopic(Result<Topic> topic, Predicate<Topic> isSafe) {

@@ -3,9 +3,14 @@ package io.seglog.simulation.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.protocol.TopicId;
+import io.seglog.protocol.message.AdvanceGroupEpoch;
 import io.seglog.protocol.message.AlterTopic;
+import io.seglog.protocol.message.CommitOffsets;
+import io.seglog.protocol.message.CommittedOffset;
 import io.seglog.protocol.message.ConfigEntry;
 import io.seglog.protocol.message.DeleteTopic;
+import io.seglog.protocol.message.GroupEpoch;
+import io.seglog.protocol.message.GroupTopic;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.Seal;
@@ -110,6 +115,41 @@ class DeposedLeaderRecoveryTest {
     assertThat(report.getUnprovenTopicNamesList()).containsExactly(TOPIC);
   }
 
+  @ParameterizedTest(name = "hadMembers={0}, hasMembers={1}, offset={2}")
+  @CsvSource({
+    "false, false, 4, 2",
+    "false, true, 4, 2",
+    "true, false, 4, 2",
+    "false, false, 1, 1",
+    "true, true, 4, 4"
+  })
+  void raisesOffsetOnlyForUncommittedCommitOfMember(
+      boolean hadMembers, boolean hasMembers, long offset, long expectedOffset) {
+    GroupTopic key = GroupTopic.newBuilder().setGroup("readers").setTopicId(topicId).build();
+    var advance =
+        AdvanceGroupEpoch.newBuilder().setKey(key).setRequestId(1).setRetentionMillis(3_600_000);
+    long epoch =
+        fixture
+            .submitOperation(Operation.newBuilder().setAdvanceGroupEpoch(advance))
+            .getValue()
+            .getGroupOffsets()
+            .getEpoch();
+    GroupEpoch writer = GroupEpoch.newBuilder().setKey(key).setEpoch(epoch).build();
+    assertThat(fixture.submitOperation(createCommit(writer, 1, hadMembers, 2)).isSuccess())
+        .isTrue();
+
+    recoverAfterUncommittedOperations(List.of(createCommit(writer, 2, hasMembers, offset)), true);
+
+    assertThat(
+            fixture
+                .submitOperation(Operation.newBuilder().setFetchOffsets(key))
+                .getValue()
+                .getGroupOffsets()
+                .getOffsetsList())
+        .extracting(CommittedOffset::getOffset)
+        .containsExactly(expectedOffset);
+  }
+
   /** A restarted voter does not know that its last entry has committed. */
   @Test
   void keepsLastCreationOfRestartedSurvivor() {
@@ -123,6 +163,17 @@ class DeposedLeaderRecoveryTest {
 
     assertThat(fixture.describeTopic("last").info().getConfig().getRetentionMillis())
         .isEqualTo(123_000);
+  }
+
+  private static Operation.Builder createCommit(
+      GroupEpoch writer, long sequence, boolean hasMembers, long offset) {
+    return Operation.newBuilder()
+        .setCommitOffsets(
+            CommitOffsets.newBuilder()
+                .setWriter(writer)
+                .setSequence(sequence)
+                .setHasMembers(hasMembers)
+                .addOffsets(CommittedOffset.newBuilder().setOffset(offset)));
   }
 
   private RangeKey getRangeKey(int index) {
