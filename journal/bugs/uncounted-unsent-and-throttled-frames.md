@@ -7,11 +7,9 @@
 | Memory | Cause | Fix |
 |---|---|---|
 | Requests on an outgoing connection | A caller counts a request until its call ends. After a timeout the frame stayed queued, and each repetition added one, unless the peer was silent for 3 s. | `RpcChannel` closes once 8 MiB of its unsent bytes belong to expired calls. That covers forwarded batches, recovery copies and compaction outputs alike. |
-| The append that waits for a write quota | Each connection of either protocol kept a heap copy of up to 16 MiB. | The copy takes optional request memory. Without that, the append passes at once, and its connection waits for the added debt. |
+| The append that waits for a write quota | Each connection of either protocol kept a heap copy of up to 16 MiB. | The copy takes optional request memory. Without that, it [waits in the socket](limits-quota-passes-short-lived-producers.md). |
 
 **Rejected:** Keeping the Kafka frame's reservation during the wait would let a throttled client block the large frames of others, and does nothing for native clients.
 Closing a channel at the first expired unsent call would let a ping with a short timeout end a busy connection.
-
-**Cost:** While a quarter of `request.memory.bytes` is in use, a principal can exceed its rate by one frame per connection, which it then repays.
 
 **Test:** `ExpiredRequestTest.dropsUnsentRequestsOfExpiredCalls` (65 MB unsent) and `ByteQuotaTest.holdsBoundedBytesAndKeepsRateWithManyConnections` (6.4 MB held, for a budget of 1 MiB) failed without the fixes.

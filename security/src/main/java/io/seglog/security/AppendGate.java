@@ -15,11 +15,14 @@ import org.slf4j.LoggerFactory;
  * Applies the write quota to the append frames of one connection. Reading pauses only when an
  * append arrives too early, so other requests before it are served without delay.
  *
- * <p>That append waits in request memory. If it does not fit, it passes at once, and the connection
- * then waits for its cost too, which keeps the rate.
+ * <p>That append waits in request memory, or in the socket if it does not fit. It never passes
+ * early, because a client that then closes its connection would not repay the debt.
  */
 public final class AppendGate {
   private static final Logger LOG = LoggerFactory.getLogger(AppendGate.class);
+
+  /** A frame of up to this size always fits. The connection limit bounds their sum. */
+  public static final int GUARANTEED_FRAME_BYTES = 16 << 10;
 
   /** The connection whose frames pass the gate. Pauses are counted. */
   public interface Source {
@@ -33,13 +36,13 @@ public final class AppendGate {
     MemoryBudget.Reservation openReservation();
   }
 
-  private record HeldFrame(
-      ByteBuf bytes, Consumer<ByteBuf> handler, MemoryBudget.Reservation reservation) {}
+  private record HeldFrame(ByteBuf bytes, Consumer<ByteBuf> handler) {}
 
   private final Environment environment;
   private final Source source;
   private final ByteQuota quota;
   private @Nullable HeldFrame heldFrame;
+  private MemoryBudget.@Nullable Reservation reservation;
   private boolean paused;
   private long bypassEndNanos;
 
@@ -63,25 +66,62 @@ public final class AppendGate {
     return quota.getDelayMillis();
   }
 
-  /** Passes {@code frame} to {@code handler} now, or a copy once the quota allows it. */
+  /**
+   * Returns whether the next frame, whose type is still unknown, may be read. If it would have to
+   * wait as an append and does not fit, reading pauses until the quota allows it.
+   */
+  public boolean admitFrameSize(int sizeBytes) {
+    if (sizeBytes <= GUARANTEED_FRAME_BYTES
+        || !quota.isSuspended()
+        || isBypassed()
+        || tryReserveFrame(sizeBytes)) {
+      return true;
+    }
+    pauseReading();
+    return false;
+  }
+
+  /**
+   * Passes {@code frame} to {@code handler} now, or a copy once the quota allows it. Closes the
+   * connection if the copy does not fit, which {@link #admitFrameSize} prevents.
+   */
   public void admitFrame(ByteBuf frame, Consumer<ByteBuf> handler) {
-    if (environment.clock().getNanoTime() - bypassEndNanos < 0) {
+    if (isBypassed()) {
       handler.accept(frame);
-    } else if (quota.isSuspended()) {
-      holdOrPassFrame(frame, handler);
-      paused = true;
-      source.pauseReading();
-    } else {
+    } else if (!quota.isSuspended()) {
       passFrame(frame, handler);
+    } else if (tryReserveFrame(frame.readableBytes())) {
+      heldFrame = new HeldFrame(Unpooled.copiedBuffer(frame), handler);
+      pauseReading();
+    } else {
+      LOG.warn(
+          "closing a connection above its write.rate: request.memory.bytes cannot hold its append"
+              + " of sizeBytes={}",
+          frame.readableBytes());
+      source.close();
     }
   }
 
-  private void holdOrPassFrame(ByteBuf frame, Consumer<ByteBuf> handler) {
-    MemoryBudget.Reservation reservation = source.openReservation();
-    if (reservation.tryGrowOptionally(frame.readableBytes())) {
-      heldFrame = new HeldFrame(Unpooled.copiedBuffer(frame), handler, reservation);
-    } else {
-      passFrame(frame, handler);
+  private boolean isBypassed() {
+    return environment.clock().getNanoTime() - bypassEndNanos < 0;
+  }
+
+  /** The reservation lasts until {@link #releaseHeldFrame}, which ends every suspension. */
+  private boolean tryReserveFrame(int sizeBytes) {
+    if (reservation == null) {
+      reservation = source.openReservation();
+    }
+    if (sizeBytes <= Math.max(GUARANTEED_FRAME_BYTES, reservation.getSizeBytes())) {
+      reservation.resize(sizeBytes);
+      return true;
+    }
+    return reservation.tryGrowOptionally(sizeBytes - reservation.getSizeBytes());
+  }
+
+  private void pauseReading() {
+    if (!paused) {
+      paused = true;
+      source.pauseReading();
     }
   }
 
@@ -98,6 +138,10 @@ public final class AppendGate {
 
   /** Handles the waiting frame, if any, and resumes reading, whatever the quota says. */
   public void releaseHeldFrame() {
+    if (reservation != null) {
+      reservation.release();
+      reservation = null;
+    }
     if (!paused) {
       return;
     }
@@ -105,7 +149,6 @@ public final class AppendGate {
     HeldFrame frame = heldFrame;
     heldFrame = null;
     if (frame != null) {
-      frame.reservation().release();
       try {
         passFrame(frame.bytes(), frame.handler());
       } catch (MalformedDataException e) {

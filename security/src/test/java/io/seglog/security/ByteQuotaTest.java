@@ -88,7 +88,7 @@ class ByteQuotaTest {
 
     for (int step = 0; step < 6000; step++) {
       for (int index = 0; index < gates.size(); index++) {
-        if (sources.get(index).pauseCount == 0) {
+        if (sources.get(index).pauseCount == 0 && gates.get(index).admitFrameSize(frameBytes)) {
           heldBytes.addAndGet(frameBytes);
           gates
               .get(index)
@@ -105,7 +105,24 @@ class ByteQuotaTest {
       simulator.runFor(Duration.ofMillis(50));
     }
 
+    assertThat(sources).noneMatch(source -> source.events.contains("close"));
     assertThat(handledBytes.get()).isCloseTo(300L * BYTES_PER_SECOND, withinPercentage(5));
+  }
+
+  @Test
+  void keepsRateOfShortLivedConnectionsWithoutRequestMemory() {
+    requestMemory.openReservation().resize(requestMemory.getLimitBytes());
+    var handledBytes = new AtomicLong();
+
+    for (int step = 0; step < 1000; step++) {
+      new AppendGate(environment, principal, new RecordingSource())
+          .admitFrame(
+              Unpooled.wrappedBuffer(new byte[256 << 10]),
+              frame -> handledBytes.addAndGet(frame.readableBytes()));
+      simulator.runFor(Duration.ofMillis(20));
+    }
+
+    assertThat(handledBytes.get()).isCloseTo(20L * BYTES_PER_SECOND, withinPercentage(5));
   }
 
   private final class RecordingSource implements AppendGate.Source {

@@ -368,7 +368,10 @@ public final class KafkaConnection implements ConnectionHandler, AppendGate.Sour
 
   @Override
   public boolean admitFrame(int sizeBytes) {
-    boolean isAdmitted = frameGate.admitFrame(sizeBytes);
+    // A frame that has entered frameGate must not pause, because it holds that gate's memory.
+    boolean isAdmitted =
+        (appendGate == null || !frameGate.isIdle() || appendGate.admitFrameSize(sizeBytes))
+            && frameGate.admitFrame(sizeBytes);
     if (!isAdmitted) {
       // The unread frame may be the first Produce with acks=0.
       deferPeerClose();

@@ -21,6 +21,11 @@ public interface ChannelGuard {
   /** Returns {@code response} without what the peer may not see. */
   MessageLite filterResponse(MessageLite response);
 
+  /** Returns whether the next frame may be read. Otherwise the guard has paused reading. */
+  default boolean admitFrameSize(int sizeBytes) {
+    return true;
+  }
+
   /** Passes {@code payload} to {@code handler} now, or a copy later while reading is paused. */
   void admitMessage(MessageType type, ByteBuf payload, Consumer<ByteBuf> handler);
 

@@ -191,13 +191,21 @@ public final class ClientGuard implements ChannelGuard, AppendGate.Source {
   }
 
   @Override
+  public boolean admitFrameSize(int sizeBytes) {
+    return sizeBytes <= AppendGate.GUARANTEED_FRAME_BYTES
+        || getAppendGate().admitFrameSize(sizeBytes);
+  }
+
+  private AppendGate getAppendGate() {
+    return channel.getState(
+        AppendGate.class,
+        _ -> new AppendGate(channel.getEnvironment(), authorizer.getPrincipal(), this));
+  }
+
+  @Override
   public void admitMessage(MessageType type, ByteBuf payload, Consumer<ByteBuf> handler) {
     if (type == MessageType.APPEND) {
-      channel
-          .getState(
-              AppendGate.class,
-              _ -> new AppendGate(channel.getEnvironment(), authorizer.getPrincipal(), this))
-          .admitFrame(payload, handler);
+      getAppendGate().admitFrame(payload, handler);
     } else {
       handler.accept(payload);
     }
