@@ -43,3 +43,10 @@ The case with a shared topic on nine brokers failed whenever an unrelated change
 | Both | 0 | 0 |
 
 The wrong guess was that the first change would do; alone, it made the test fail more often. The test of eight seeds now allows no exception.
+
+## `FailoverCostTest` in 0.5
+
+Unrelated changes shifted the stream, and a range that kept its leader stalled for 125 ms against a limit of 100 ms. The test failed at 3 of 6 seeds, and at 2 of 6 on 0.4.
+The long stalls came 2 to 5 s after the data center's return, when the segments roll onto brokers that are still catching up. A roll that only spreads three existing copies now waits 8 s for such a follower. Eight seeds then had 64 to 97 ms. The test is unchanged.
+
+The cost: after an outage, active segments stay in two data centers for 8 s longer.

@@ -22,9 +22,11 @@ final class FollowerOffer {
   private final boolean healthy;
   private final Colocation colocation;
   private final boolean avoidsDegraded;
+  private final boolean isCatchingUp;
   private final List<Integer> currentPairIds;
 
-  FollowerOffer(LeaderContext context, DecommissionPace decommissionPace) {
+  FollowerOffer(
+      LeaderContext context, DecommissionPace decommissionPace, ReturnedBrokers returnedBrokers) {
     this.decommissionPace = decommissionPace;
     planner = context.planner();
     membership = context.getLoop().membership();
@@ -36,6 +38,7 @@ final class FollowerOffer {
     followerCount = followerIds.size();
     healthy = followerIds.stream().allMatch(id -> planner.findUsablePeer(id) != null);
     avoidsDegraded = healthy && followerIds.stream().noneMatch(membership::isDegraded);
+    isCatchingUp = followerIds.stream().anyMatch(returnedBrokers::isCatchingUp);
     colocation = domains.classifyReplicas(localBrokerId, followerIds);
   }
 
@@ -69,9 +72,13 @@ final class FollowerOffer {
             .anyMatch(link -> !currentPairIds.contains(link.getFollower().getBrokerId()));
   }
 
+  /**
+   * A roll pauses appends for longer if a follower catches up, so only a missing copy is urgent.
+   */
   private boolean hasPreferredPlacement(List<Integer> followerIds) {
     return followerCount == followerIds.size()
-        ? colocation.compareTo(domains.classifyReplicas(localBrokerId, followerIds)) < 0
+        ? !isCatchingUp
+            && colocation.compareTo(domains.classifyReplicas(localBrokerId, followerIds)) < 0
         : followerCount > followerIds.size();
   }
 }

@@ -88,6 +88,7 @@ final class RollScheduler {
   private final Map<ShardActivity, RangeId> skippedRangesByShard = new LinkedHashMap<>();
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
+  private final ReturnedBrokers returnedBrokers;
   private final Runnable groupTask = this::startDueRolls;
   private @Nullable RollPass pass;
   private int lastRegroupSeconds;
@@ -100,6 +101,11 @@ final class RollScheduler {
 
   RollScheduler(LeaderContext context) {
     this.context = context;
+    returnedBrokers = new ReturnedBrokers(context.getLoop().environment().clock());
+    context
+        .getLoop()
+        .membership()
+        .addListener(context.getLoop().environment().eventLoop(), returnedBrokers::recordMember);
     dueRolls =
         new PriorityQueue<>(
             Comparator.comparingInt(DueRoll::rateClass)
@@ -212,7 +218,7 @@ final class RollScheduler {
                 Math.min(windowSize, MAX_ROLLS_PER_GROUP) / MAX_SLOWDOWN_FACTOR,
                 MAX_ROLLS_PER_GROUP);
     BackgroundBudget budget = context.peers().budget();
-    var offer = new FollowerOffer(context, decommissionPace);
+    var offer = new FollowerOffer(context, decommissionPace, returnedBrokers);
     ShardActivity lastShard = null;
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       ShardActivity shard = context.shard().getActivity(dueRolls.element().range().getRangeId());
@@ -278,7 +284,8 @@ final class RollScheduler {
   /** Compares each segment with the placement that a new segment would get now. */
   private final class RollPass {
     private final boolean handingOver = context.planner().shouldHandOver();
-    private final FollowerOffer offer = new FollowerOffer(context, decommissionPace);
+    private final FollowerOffer offer =
+        new FollowerOffer(context, decommissionPace, returnedBrokers);
     private final long nowNanos = context.getNanoTime();
 
     private final Iterator<RangeLeaderStateMachine> ranges;
