@@ -35,7 +35,7 @@ class UncleanSealClientsTest {
     List<Integer> lostIds = List.of(route.getLeaderId(), route.getFollowerIds(0));
     cluster.pauseBrokers(lostIds);
     cluster.killBrokers(lostIds);
-    declareBrokersLost(lostIds);
+    declareBrokersLost(lostIds, "");
     cluster.runCommand("topic seal-unclean events --range 0 --accept-data-loss").requireSuccess();
     for (int index = 1; index < RANGE_COUNT; index++) {
       // The command refuses a range that has kept two replicas.
@@ -94,7 +94,7 @@ class UncleanSealClientsTest {
                 .runCommand("topic seal-unclean events --range 0 --accept-data-loss --timeout 3s")
                 .exitStatus())
         .isNotZero();
-    declareBrokersLost(lostIds);
+    declareBrokersLost(lostIds, " --accept-data-loss");
     TestCluster.waitUntil(
         "the range is sealed uncleanly",
         () ->
@@ -112,9 +112,9 @@ class UncleanSealClientsTest {
     }
   }
 
-  private void declareBrokersLost(List<Integer> brokerIds) {
+  private void declareBrokersLost(List<Integer> brokerIds, String options) {
     for (int brokerId : brokerIds) {
-      cluster.runCommand("broker declare-lost " + brokerId).requireSuccess();
+      cluster.runCommand("broker declare-lost " + brokerId + options).requireSuccess();
     }
   }
 
