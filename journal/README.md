@@ -136,6 +136,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Faults on real processes](fault-suite.md)
 - [Real power losses on release 0.4](power-losses-0.4.md)
 - [Fuzzing the parsers of 0.4](fuzzing.md)
+- [One simulated workload for features that meet](combined-simulation.md)
 - [The promise audit](promise-audit.md)
 - [Where the documents promised less than the requirements, or contradicted each other](promise-gaps.md)
 - [Each promise, as the model-run checks found it](promises-checked.md)

@@ -23,6 +23,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [Medium Kafka frames starve the larger frames of their principal](burst-large-frames-starve.md)
 - [An `acks=0` burst over TLS ends the leader with `OutOfMemoryError`](burst-tls-acks0-exhausts-direct-memory.md)
 - [`quota set` and `declare-lost` time out at a broker whose disk hangs](change-waits-for-hung-disk.md)
+- [The Helm chart rendered invalid manifests for some names](chart-renders-invalid-names.md)
 - [`consume --group` exited with `UNKNOWN_MEMBER` after its coordinator was killed](cli-consume-fails-after-lost-membership.md)
 - [`consume --group` repeated one poll's records indefinitely if its output was slow](cli-consume-repeats-with-slow-output.md)
 - [`consume --group --max-records` undid an acknowledged `group delete`](cli-consume-undoes-group-deletion.md)
@@ -99,6 +100,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A native consumer cannot catch up if one batch takes over 10 s to arrive](core-catch-up-batch-exceeds-read-timeout.md)
 - [A native consumer that caught up over a slow link received almost no records](core-catch-up-collapses-on-slow-link.md)
 - [A catch-up over large batches of small records exceeds `bufferBytes`](core-catch-up-exceeds-buffer-with-large-batches.md)
+- [With two live brokers, one damaged byte on a restarted leader blocks a range](core-damaged-leader-blocks-two-broker-range.md)
 - [A broker that was cut off kept the data of a deleted topic](core-delete-during-partition-keeps-space.md)
 - [An ended assignment's batches stop a native consumer's handlers](core-discarded-batches-stall-handlers.md)
 - [Consumers cannot cross the lost tail of a sealed segment](core-double-loss-blocks-sealed-segment.md)
@@ -112,6 +114,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A lagging follower served trimmed records](core-lagging-follower-serves-trimmed-records.md)
 - [One failed link blocked a sixth of the idle ranges](core-one-cut-link-blocks-ranges.md)
 - [An active segment that no broker held blocked a decommission](core-orphan-segment-blocks-decommission.md)
+- [Replacing a leader's disk blocks a range with two replicas](core-replaced-disk-blocks-two-replica-range.md)
 - [One slow bad sector stops a range's lagging consumers for minutes](core-slow-bad-sector-blocks-reads.md)
 - [One slow read of an index exhausted direct memory](core-slow-index-read-exhausts-memory.md)
 - [A native client could not reach a broker that was replaced by one with another loop count](core-stale-data-loop-count.md)
@@ -156,6 +159,13 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A leader's frame lowered a follower's start offset](follower-start-offset-decreases.md)
 - [A broker that a flood of producers had filled stayed full](full-broker-keeps-idle-producer-state.md)
 - [The gateway's guess at a library loses acknowledged records](gateway-guesses-client-library.md)
+- [The balancer moves ranges to a broker that clients cannot reach](gray-balancer-fills-unreachable-broker.md)
+- [A leader that gossip declares dead keeps its partitions](gray-dead-leader-keeps-kafka-partitions.md)
+- [An isolated follower does not send librdkafka back to the leader](gray-isolated-follower-holds-librdkafka-reader.md)
+- [A leader whose large packets are dropped keeps its ranges](gray-mtu-mismatch-stops-ranges.md)
+- [A native consumer keeps returning to its isolated local replica](gray-native-reader-returns-to-isolated-follower.md)
+- [Kafka clients that bootstrap from a broker without gossip get no leader](gray-one-way-cut-stops-new-kafka-clients.md)
+- [A broker without TCP to its peers keeps its ranges and groups](gray-tcp-cut-keeps-ranges-and-groups.md)
 - [Two wrong results of deletions in a group](group-deletion-results.md)
 - [A group deletion on an old connection is refused once after a drain](group3-delete-refused-after-drain.md)
 - [Deleted groups filled the offset memory of their shard](group3-deleted-groups-fill-shard.md)
@@ -247,6 +257,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [Idempotent KafkaJS loses part of a send at a stop or decommission](kafkajs-planned-disconnect-loses-records.md)
 - [A new KafkaJS producer cannot start in a shard outage](kafkajs-producer-cannot-start-in-outage.md)
 - [A group's lag included the gap of a second recovery](lag-counts-gap-of-second-recovery.md)
+- [The larger side of a partition keeps an old access policy](larger-side-keeps-old-policy.md)
 - [A late change that is its connection's first request deletes a recreated topic](late-first-request-deletes-topic.md)
 - [`latest` and positions without an epoch skip records, as on Kafka](latest-skips-that-kafka-shares.md)
 - [The launcher kills a broker that still waits for an `acks=0` backlog](launcher-kills-stopping-broker.md)
@@ -257,6 +268,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [On a full disk, shard or broker, an ended transaction held its readers](limits-full-disk-hides-committed-records.md)
 - [Above the register limit, no transaction could be aborted, and no user removed](limits-full-registers-hang-transactions.md)
 - [Wide open transactions exhausted the heap](limits-open-transactions-exhaust-heap.md)
+- [Beside a throttled team, `write.rate` does not limit short-lived producers](limits-quota-passes-short-lived-producers.md)
 - [A log inspection used memory that no limit counted](log-inspection-memory-uncounted.md)
 - [Extreme token times are accepted, and stored passwords refused](login-checks-are-inexact.md)
 - [A full request budget discarded Produce requests with acks=0](memory3-graceful-restart-drops-acks0.md)
@@ -337,10 +349,12 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A paused broker counted as current after its restored copy had run](operator5-superseded-process-resumes.md)
 - [A recovery did not count lost disks that were decommissioned](ops-recovery-ignores-decommissioned-lost-disks.md)
 - [Restoring a lost voter deleted acknowledged records](ops-restoring-lost-voter-deletes-records.md)
+- [A Produce above 16 MiB closes its connection](oversized-produce-closes-connection.md)
 - [DescribeTopicPartitions for all topics omitted an unavailable shard](partition-page-omits-unavailable-shard.md)
 - [A stop of other brokers ends a connection's write quota](peer-stop-lifts-write-quota.md)
 - [Thousands of pipelined lookups of a wide topic stall the brokers](pipelined-wide-lookups-stall-brokers.md)
 - [A plain batch with another tenant's producer id blocked that id in a range](plain-batch-blocks-transactional-producer.md)
+- [`seglog produce` stored garbled records of UTF-16 input](produce-stores-garbled-utf16.md)
 - [A graceful stop makes KafkaJS lose an acknowledged record](produce3-kafkajs-stop-false-success.md)
 - [librdkafka with `retries=1` fails every send after a failover](produce3-librdkafka-retries-fails-forever.md)
 - [Acknowledgements have offset -1 during an upgrade](produce3-upgrade-acknowledges-offset-minus-one.md)
@@ -390,9 +404,14 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A Java member's first commit of an idle topic throws at any time of a shard outage](recheck9-idle-topic-commit-throws.md)
 - [Deletions in a paused broker delete recreated topics if the backlog takes over 2 s to read](recheck9-pause-backlog-outlasts-fence.md)
 - [A topic with a generated name escaped the deny rules of its real name](recovered-topic-escapes-deny-rules.md)
+- [`shard recover` applies an offset reset that never committed](recovery-applies-uncommitted-reset.md)
+- [One voter without its log stopped a recovered shard at a restart](recovery-empty-voter-stops-recovered-shard.md)
 - [A second recovery from an older backup continued below the consumers](recovery-from-older-backup-loses-gap.md)
 - [A recovery lacks what only the lost log or a missing broker had](recovery-lacks-what-only-lost-log-had.md)
+- [Moving most voters of a five-voter shard stopped it](recovery-moved-majority-stops-five-voters.md)
 - [A recovery report names topics that its caller may not describe](recovery-report-names-denied-topics.md)
+- [A restart of a restored broker let a segment be sealed without acknowledged records](recovery-restart-forgets-restore.md)
+- [After a restore of two brokers, the recovery left their ranges blocked](recovery-restored-replicas-block-ranges.md)
 - [A renumbered batch is stored twice after an upgrade from 0.1](renumbered-batch-after-first-release.md)
 - [A late `declare-lost` excluded the replacement disk](replica-late-declare-lost-excludes-new-disk.md)
 - [A late `decommission` applied to a new broker with the same id](replica-late-decommission-drains-new-broker.md)
@@ -400,10 +419,13 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [An isolated broker overrode the refusal of `declare-lost`](replica-refused-declare-lost-excludes-running-broker.md)
 - [A follower that rejected a segment was listed as complete](replica-rejected-segment-listed-complete.md)
 - [A follower's acknowledgements counted as another broker's](replica-reused-address-miscounts-replica.md)
+- [The Helm chart did not mount the files of the OAuth settings](reports-chart-omits-oauth-files.md)
 - [A classic group without topics loses its generation when its coordinator crashes](reports-connect-group-generation.md)
 - [A new topic default deleted the records of mirrored topics](reports-default-alters-mirrored-topics.md)
+- [One denied topic failed the permitted topics of a group request](reports-denied-topic-fails-permitted-topics.md)
 - [A consumer stalled for five minutes once its follower refused a fetch](reports-follower-refusal-stall.md)
 - [Java producers before 2.0 failed after an abort with offsets](reports-old-java-producer-fails-after-abort.md)
+- [Removing an unsupported quota failed the whole change](reports-quota-removal-fails-change.md)
 - [A classic Java group with `client.rack` rebalances in planned changes](reports-rack-rebalance.md)
 - [A restore over a directory that had run from another backup served other topics' records](restore-over-other-run-mixes-records.md)
 - [Restoring a drained broker's backup undid a later `activate`](restored-directory-undoes-activate.md)
@@ -475,9 +497,11 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A repeated `seal-unclean` failed after the salvage of a sealed segment](store-repeated-salvage-fails.md)
 - [The salvage of a sealed segment dropped existing records, and left replicas that differed](store-salvage-ignores-unlisted-copy.md)
 - [Consumers could never pass a batch that was damaged on three live replicas](store-triple-damage-blocks-sealed-segment.md)
+- [Two topic configs were validated unlike on Kafka](topic-config-differs-from-kafka.md)
 - [A graceful stop discards the unread `acks=0` backlog](topic-graceful-stop-drops-acks0-backlog.md)
 - [An isolated broker served a deleted topic's records to a new consumer](topic-isolated-broker-serves-deleted-records.md)
 - [A leader move discards the `acks=0` records that a quota delays](topic-leader-move-drops-acks0-backlog.md)
+- [CreateTopics created a topic that it named twice](topic-named-twice-is-created.md)
 - [Recreating a topic blocked its KIP-848 groups for five minutes](topic-recreation-blocks-kip848-group.md)
 - [A tenant reused a deleted topic's id and read its records](topic-reused-id-reads-deleted-records.md)
 - [Running Kafka consumers skipped the first records of a recreated topic](topic-running-consumer-skips-recreated.md)
@@ -499,4 +523,5 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A broker that cannot know the policy admits revoked principals](unknown-policy-admits-clients.md)
 - [One unsupported key keeps a removed key valid](unsupported-key-blocks-rotation.md)
 - [A reset shortened the retention that a topic of 0.2 had copied](upgrade-reset-shortens-copied-retention.md)
+- [The documented rolling restart never ended on a secured cluster](user-restart-procedure-hangs-with-security.md)
 - [A version 1 transaction of over 1,024 ranges admitted batches in any range](wide-transaction-admits-any-range.md)
