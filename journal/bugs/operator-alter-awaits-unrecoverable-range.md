@@ -1,6 +1,7 @@
 # Config changes timed out while a range awaited its dead leader
 
-**Status:** fixed.
+**Status:** fixed for the keys that no append depends on. Since 0.5, [a change of the others](core-append-after-alter-uses-old-config.md) waits for that leader again, and times out if it stays away.
+The leader may only be cut off. Fencing the remaining follower would not suffice, because the recovery then takes the leader's length, with any batch that it has accepted under the old config.
 
 **Found by:** the model-run check of the fix "Await suspected range leaders in a config change", which caused it.
 
@@ -10,6 +11,6 @@
 
 **Fix:** The followers must also run in the incarnations that the segment names.
 
-**Cost:** A leader that is cut off while a follower restarts can check appends against the old config.
+**Cost:** Before 0.5, a leader that was cut off while a follower restarted could check appends against the old config.
 
-**Test:** `SendAfterAlterTest.acknowledgesAlterWhileRangeLeaderIsDownAndFollowerHasRestarted` failed without the fix.
+**Test:** `SendAfterAlterTest.acknowledgesRetentionChangeWhileRangeLeaderIsDownAndFollowerHasRestarted` shows the fix, and `acknowledgesLoweredLimitAfterFollowerRestartOnceRangeLeaderReturns` the wait.

@@ -130,13 +130,28 @@ class SendAfterAlterTest {
 
   @Test
   void acknowledgesRetentionChangeWhileRangeLeaderIsDownAndFollowerHasRestarted() {
-    ClusterFixture fixture = createWithSeparateLeaders();
-    List<SimulatedBroker> failedBrokers = fixture.listActiveReplicas().subList(0, 2);
-    failedBrokers.forEach(broker -> broker.getMachine().killProcess());
-    failedBrokers.getLast().startIfStopped();
-    fixture.runSeconds(20);
+    setConfig(createWithDeadLeaderAndRestartedFollower(), "retention.ms", 60_000);
+  }
 
-    setConfig(fixture, "retention.ms", 60_000);
+  /** The recovery needs that leader, and keeps what it has appended under the old limit. */
+  @Test
+  void acknowledgesLoweredLimitAfterFollowerRestartOnceRangeLeaderReturns() {
+    ClusterFixture fixture = createWithDeadLeaderAndRestartedFollower();
+    var results = new ArrayList<Result<TopicInfo>>();
+
+    fixture.admin.alterTopic(TOPIC, 0, Map.of("max.message.bytes", "100"), Set.of(), results::add);
+    fixture.runSeconds(3);
+    assertThat(results).isEmpty();
+
+    fixture.cluster.getBrokers().forEach(SimulatedBroker::startIfStopped);
+    fixture.waitUntil(() -> !results.isEmpty());
+    assertThat(results).singleElement().matches(Result::isSuccess);
+    fixture.sendRecord(TOPIC);
+    fixture.awaitAppends();
+
+    assertThat(fixture.appendFailures)
+        .extracting(Failure::getCode)
+        .containsExactly(ErrorCode.BATCH_TOO_LARGE);
   }
 
   @Test
@@ -145,6 +160,15 @@ class SendAfterAlterTest {
     fixture.listActiveReplicas().getFirst().getMachine().cutPower();
 
     setMaxMessageBytes(fixture, ClusterFixture.RECORD_BYTES / 2);
+  }
+
+  private static ClusterFixture createWithDeadLeaderAndRestartedFollower() {
+    ClusterFixture fixture = createWithSeparateLeaders();
+    List<SimulatedBroker> failedBrokers = fixture.listActiveReplicas().subList(0, 2);
+    failedBrokers.forEach(broker -> broker.getMachine().killProcess());
+    failedBrokers.getLast().startIfStopped();
+    fixture.runSeconds(20);
+    return fixture;
   }
 
   private static ClusterFixture createWithSeparateLeaders() {
