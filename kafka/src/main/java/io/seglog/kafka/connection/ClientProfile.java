@@ -25,6 +25,8 @@ public final class ClientProfile {
   /** The first Metadata version that can forbid the creation of topics. */
   public static final int FIRST_AUTO_CREATION_VERSION = 4;
 
+  private static final int LAST_OLD_JAVA_PRODUCE_VERSION = 7;
+
   private static final String JAVA_ADMIN_CLIENT_ID_PREFIX = "adminclient-";
 
   private static final ClientProfile KAFKAJS_MEMBER_PROFILE =
@@ -129,6 +131,18 @@ public final class ClientProfile {
     return mayBeKafkaJs
         && request.version() == ClientLibrary.KAFKAJS_PRODUCE_VERSION
         && batchLeaderEpoch == 0;
+  }
+
+  /**
+   * Returns false if Java before 2.4 cannot have sent a batch of {@code request}. That is the only
+   * gateway client with batches of one partition in flight to two brokers. aiokafka also writes -1
+   * as the leader epoch, and retries an idempotent batch without a limit.
+   */
+  public boolean mayBeOldJava(ProduceRequest request, int batchLeaderEpoch) {
+    return usesGateway()
+        && request.version() <= LAST_OLD_JAVA_PRODUCE_VERSION
+        && request.acks() != 0
+        && batchLeaderEpoch == -1;
   }
 
   /** kafka-python discards a response that it reads together with the end of the stream. */

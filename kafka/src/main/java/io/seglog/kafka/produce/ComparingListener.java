@@ -35,7 +35,7 @@ abstract class ComparingListener implements AppendListener {
   }
 
   @Override
-  public final void onResendRequired(int tag, LeaderRange range) {
+  public void onResendRequired(int tag, LeaderRange range) {
     listener.onResendRequired(tag, range);
   }
 

@@ -212,10 +212,10 @@ final class PartitionAppend {
     sequence = readSequence();
     if (sequence != null) {
       tracker = responder.getTracker(range);
-      order = tracker.recordSubmission(sequence);
+      order = tracker.recordSubmission(sequence, produce.mayOvertakeBatches());
       if (order == BatchOrder.MAY_OVERTAKE && redirectedBatches.containsBatch(range, sequence)) {
         // This is the batch's second submission, although the first was to another broker.
-        order = tracker.recordSubmission(sequence);
+        order = tracker.recordSubmission(sequence, produce.mayOvertakeBatches());
       }
       if (produce.getTransactionalProducer() != null && isTransactional()) {
         // An abort removes the batches of an earlier epoch, so they need no comparison.

@@ -83,6 +83,7 @@ final class PendingProduce {
   private @Nullable TransactionalProducer transactionalProducer;
   private long addedNumber;
   private boolean mayBeKafkaJs;
+  private boolean mayOvertakeBatches;
   private boolean ownerChecked;
   private boolean outageProbed;
 
@@ -169,10 +170,19 @@ final class PendingProduce {
     }
     if (sequence != null) {
       producerId = sequence.producerId();
+      mayOvertakeBatches =
+          profile.handlesAllRetries()
+              || (!isFromSarama
+                  && profile.mayBeOldJava(call.getRequest(), append.readLeaderEpoch()));
       if (comparesRecords) {
         append.computeDigest(/* includesTimestamps= */ !mayBeKafkaJs);
       }
     }
+  }
+
+  /** Returns whether the producer can send a batch while an earlier one awaits its retry. */
+  boolean mayOvertakeBatches() {
+    return mayOvertakeBatches;
   }
 
   /** Returns the identity that the transactional batches claim, or null if there are none. */

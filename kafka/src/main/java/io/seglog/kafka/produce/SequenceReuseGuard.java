@@ -224,6 +224,12 @@ final class SequenceReuseGuard {
     }
 
     @Override
+    public void onResendRequired(int tag, LeaderRange range) {
+      revokeAdmission();
+      super.onResendRequired(tag, range);
+    }
+
+    @Override
     public void onAppendFailed(int tag, Failure failure) {
       if (!Failures.isOutcomeUnknown(failure)) {
         revokeAdmission();

@@ -66,7 +66,8 @@ final class SequenceTracker {
     return repetitions;
   }
 
-  BatchOrder recordSubmission(BatchSequence batch) {
+  /** See {@link PendingProduce#mayOvertakeBatches} for {@code mayOvertake}. */
+  BatchOrder recordSubmission(BatchSequence batch, boolean mayOvertake) {
     boolean resent = batch.isAtOrBefore(newestReceived);
     if (!resent) {
       newestReceived = batch;
@@ -82,8 +83,7 @@ final class SequenceTracker {
       oldest |= batch.equals(awaitedResend);
     }
     // One thread of librdkafka can send a new batch while another still requeues its predecessor.
-    boolean inOrder =
-        oldest || resent || batch.isSuccessorOf(lastInOrder) || !profile.handlesAllRetries();
+    boolean inOrder = oldest || resent || batch.isSuccessorOf(lastInOrder) || !mayOvertake;
     lastInOrder = inOrder ? batch : null;
     if (oldest) {
       return BatchOrder.OLDEST;

@@ -113,7 +113,8 @@ class SequenceTrackerTest {
 
   private static List<BatchOrder> submitBatches(SequenceTracker tracker, int... baseSequences) {
     return IntStream.of(baseSequences)
-        .mapToObj(sequence -> tracker.recordSubmission(createBatch(sequence)))
+        .mapToObj(
+            sequence -> tracker.recordSubmission(createBatch(sequence), /* mayOvertake= */ true))
         .toList();
   }
 

@@ -2,6 +2,7 @@ package io.seglog.simulation.produce;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
@@ -69,6 +70,49 @@ class GatewaySequenceTest {
     connection = currentConnection;
     requireOffset(2, third);
     assertThat(readValues()).containsExactly("on", "second", "third");
+  }
+
+  /** Only Java, which writes -1 as the leader epoch, has batches in flight to two gateways. */
+  @Test
+  void acknowledgesRetryOfStoredBatchAfterFiveBatchesToAnotherGateway() {
+    assumeTrue(batchLeaderEpoch == -1);
+    MemoryRecords unanswered = createBatch(1, "value1", 1001);
+    requireOffset(1, unanswered);
+    connectToGateway();
+    for (int sequence = 2; sequence <= 6; sequence++) {
+      connection.sendRequest(
+          topic.createRequest(-1, createBatch(sequence, "value" + sequence, 1001)), produceVersion);
+    }
+    for (int sequence = 2; sequence <= 6; sequence++) {
+      KafkaTopicProbe.awaitResult(connection);
+    }
+
+    requireOffset(1, unanswered);
+    for (int sequence = 2; sequence <= 6; sequence++) {
+      requireOffset(sequence, createBatch(sequence, "value" + sequence, 1001));
+    }
+    assertThat(readValues())
+        .containsExactly("on", "value1", "value2", "value3", "value4", "value5", "value6");
+  }
+
+  @Test
+  void requestsResendAtNewGatewayOnlyFromClientThatMayBeJava() {
+    connectToGateway();
+    MemoryRecords batch = createBatch(1, "off", 1001);
+    requireResendRequestIfJava(batch);
+    requireOffset(1, batch);
+    requireOffset(2, createBatch(2, "on", 1002));
+  }
+
+  /** The admission of the refused attempt must not make its resend a possible copy. */
+  @Test
+  void storesOtherRecordsUnderReusedSequenceAfterResendRequest() {
+    requireOffset(1, createBatch(1, "abandoned", 1001));
+    connectToGateway();
+    MemoryRecords batch = createBatch(1, "off", 1002);
+    requireResendRequestIfJava(batch);
+    requireOffset(2, batch);
+    assertThat(readValues()).containsExactly("on", "abandoned", "off");
   }
 
   @Test
@@ -149,6 +193,13 @@ class GatewaySequenceTest {
     PartitionProduceResponse result = produceBatch(batch);
     assertThat(Errors.forCode(result.errorCode())).isEqualTo(Errors.NONE);
     assertThat(result.baseOffset()).isEqualTo(expectedOffset);
+  }
+
+  private void requireResendRequestIfJava(MemoryRecords batch) {
+    if (batchLeaderEpoch == -1) {
+      assertThat(Errors.forCode(produceBatch(batch).errorCode()).exception())
+          .isInstanceOf(RetriableException.class);
+    }
   }
 
   private List<String> readValues() {

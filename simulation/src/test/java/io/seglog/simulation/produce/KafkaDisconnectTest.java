@@ -285,9 +285,7 @@ class KafkaDisconnectTest {
   }
 
   private void sendValue(SimulatedKafkaClient client, int sequence, String value) {
-    MemoryRecords batch =
-        MemoryRecords.withIdempotentRecords(
-            Compression.NONE, 1, (short) 0, sequence, createRecord(value));
+    MemoryRecords batch = KafkaTopicProbe.createKafkaJsBatch(1, sequence, createRecord(value));
     client.sendRequest(topic.createRequest(-1, batch), KAFKAJS_VERSION);
   }
 
