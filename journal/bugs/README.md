@@ -75,6 +75,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [An idempotent KafkaJS retry can be stored twice after another send has taken its sequence](clients-kafkajs-displaced-retry-stored-twice.md)
 - [A busy KafkaJS group finds added ranges only after 5 minutes](clients-kafkajs-misses-added-ranges.md)
 - [After a failover, an idempotent KafkaJS send to one partition is acknowledged and not stored](clients-kafkajs-sequence-reuse.md)
+- [Old Java overtakes its stored batch at a new gateway](clients-old-java-retry-leaves-window.md)
 - [A topic recreated with fewer ranges blocks a classic Java group for 5 minutes](clients-smaller-recreated-topic-blocks-rebalance.md)
 - [A Java group ignores added ranges after a static member restarted as classic](clients-static-downgrade-misses-added-ranges.md)
 - [A static member that restarts with KIP-848 during a rebalance stops its group](clients-static-migration-blocks-rebalance.md)

@@ -45,7 +45,7 @@ class MirrorMakerAcceptance {
           "kafka-consumer-groups.sh", "org.apache.kafka.tools.consumer.group.ConsumerGroupCommand");
 
   @AutoClose private final AcceptanceCluster cluster = new AcceptanceCluster();
-  @AutoClose private final ReferenceKafka kafka = new ReferenceKafka();
+  @AutoClose private final ReferenceKafka kafka = new ReferenceKafka("log.retention.hours=2160");
   @AutoClose private final ExternalPrograms programs = new ExternalPrograms();
 
   private final Map<String, Object> sourceConfig =

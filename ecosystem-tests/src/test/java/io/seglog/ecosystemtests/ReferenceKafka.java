@@ -27,8 +27,12 @@ final class ReferenceKafka implements KafkaProtocolCluster {
   private final Admin admin;
 
   ReferenceKafka() throws IOException {
+    this("");
+  }
+
+  ReferenceKafka(String extraProperties) throws IOException {
     for (int nodeId = 0; nodeId <= CONTROLLER_ID; nodeId++) {
-      nodes.add(startNode(nodeId));
+      nodes.add(startNode(nodeId, extraProperties));
     }
     admin = Admin.create(Map.of("bootstrap.servers", getKafkaBootstrap()));
     TestCluster.waitUntil(
@@ -72,7 +76,7 @@ final class ReferenceKafka implements KafkaProtocolCluster {
     return "Apache Kafka";
   }
 
-  private Process startNode(int nodeId) throws IOException {
+  private Process startNode(int nodeId, String extraProperties) throws IOException {
     boolean isController = nodeId == CONTROLLER_ID;
     Path config =
         Files.writeString(
@@ -84,8 +88,8 @@ final class ReferenceKafka implements KafkaProtocolCluster {
             controller.listener.names=CONTROLLER
             controller.quorum.voters=%d@127.0.0.1:%d
             log.dirs=%s
+            %s
             log.index.size.max.bytes=131072
-            log.retention.hours=2160
             auto.create.topics.enable=false
             offsets.topic.num.partitions=2
             offsets.topic.replication.factor=1
@@ -99,7 +103,8 @@ final class ReferenceKafka implements KafkaProtocolCluster {
                     basePort + nodeId,
                     CONTROLLER_ID,
                     basePort + CONTROLLER_ID,
-                    directory.resolve("data-" + nodeId)));
+                    directory.resolve("data-" + nodeId),
+                    extraProperties));
     Programs.runProgram(
             new ProcessBuilder(
                 ExternalPrograms.createJavaCommand(
