@@ -50,6 +50,7 @@ final class ScenarioContext implements AutoCloseable {
   private final List<Environment> environments =
       IntStream.range(0, LOOP_COUNT).mapToObj(_ -> host.createEnvironment("scenario")).toList();
   private volatile Timeline timeline = new Timeline(System.nanoTime());
+  private volatile SlowAppends slowAppends = new SlowAppends();
   private volatile Predicate<String> isolatedTopics = _ -> false;
   private volatile AppendObserver appendObserver = (_, _, _) -> {};
 
@@ -95,6 +96,7 @@ final class ScenarioContext implements AutoCloseable {
   Timeline startTimeline(FaultPlan plan, Predicate<String> newIsolatedTopics) {
     isolatedTopics = newIsolatedTopics;
     appendObserver = (_, _, _) -> {};
+    slowAppends = new SlowAppends();
     timeline =
         new Timeline(System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(plan.getElapsedMillis()));
     return timeline;
@@ -108,15 +110,23 @@ final class ScenarioContext implements AutoCloseable {
     return timeline;
   }
 
+  SlowAppends getSlowAppends() {
+    return slowAppends;
+  }
+
   /** Sets the observer until the next timeline starts. */
   void setAppendObserver(AppendObserver observer) {
     appendObserver = observer;
   }
 
-  void recordAppend(TopicRange range, long dueNanos, boolean isFirst) {
-    recordOperation(Series.APPEND, range.topic(), dueNanos);
+  void recordAppend(SlowAppends.Append append) {
+    TopicRange range = append.range();
+    recordOperation(Series.APPEND, range.topic(), append.dueNanos());
     if (!isolatedTopics.test(range.topic())) {
-      appendObserver.onAppend(range, dueNanos, isFirst);
+      appendObserver.onAppend(range, append.dueNanos(), append.isFirst());
+      if (timeline.countsAsStall(append.acknowledgedNanos())) {
+        slowAppends.addAppend(append);
+      }
     }
   }
 

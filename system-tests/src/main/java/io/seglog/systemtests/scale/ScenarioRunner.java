@@ -10,6 +10,7 @@ import io.seglog.loadgen.VerificationResult;
 import io.seglog.loadgen.driver.Driver;
 import io.seglog.loadgen.driver.KafkaDriver;
 import io.seglog.loadgen.driver.NativeDriver;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.systemtests.scale.FaultPlan.Action;
 import io.seglog.systemtests.scale.Timeline.Series;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,6 +38,7 @@ final class ScenarioRunner implements AutoCloseable {
       CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
 
   private static final int KAFKA_BOOTSTRAP_COUNT = 5;
+  private static final int PRINTED_TRACE_COUNT = 5;
 
   private record PartResult(
       VerificationResult load, long failureCount, List<String> historyViolations) {}
@@ -77,6 +80,7 @@ final class ScenarioRunner implements AutoCloseable {
       throws IOException {
     FaultPlan draft = sharePlan(scenario::planFault);
     Predicate<String> isolatedTopics = scenario.preparePart(draft);
+    List<ShardInfo> initialShards = context.probe.listShards();
     exchange.waitForParts();
     Duration notice =
         options
@@ -96,9 +100,14 @@ final class ScenarioRunner implements AutoCloseable {
         .exchangeValues(timeline.encodeBuckets(), Timeline.Bucket[].class)
         .forEach(mergedTimeline::addBuckets);
     String partStalls = summarizeParts(timeline.getStallMillis(Series.APPEND) / 1000);
+    List<SlowAppends.Trace[]> traces =
+        exchange.exchangeValues(
+            context.getSlowAppends().traceAppends(context, plan, initialShards),
+            SlowAppends.Trace[].class);
     scenario.finishPart();
     if (context.isCoordinator()) {
       terminal.printMessage("Longest append: " + partStalls);
+      reportSlowAppends(name, traces);
       logPhases(name, plan, scenario.getWorkMetric(plan));
       reportScenario(name, scenario, plan, mergedTimeline, observations);
       writeTimeline(name, plan, mergedTimeline, recordsPerSecond);
@@ -192,6 +201,22 @@ final class ScenarioRunner implements AutoCloseable {
                 values.getLast(),
                 values.get(Math.ceilDiv(values.size(), 2) - 1),
                 values.get(Math.ceilDiv(9 * values.size(), 10) - 1));
+  }
+
+  private void reportSlowAppends(String name, List<SlowAppends.Trace[]> tracesByPart)
+      throws IOException {
+    List<SlowAppends.Trace> traces =
+        tracesByPart.stream()
+            .flatMap(Stream::of)
+            .sorted(Comparator.comparingLong(SlowAppends.Trace::latencyMs).reversed())
+            .toList();
+    if (!traces.isEmpty()) {
+      terminal.printMessage(
+          Tables.formatTable(traces.stream().limit(PRINTED_TRACE_COUNT).toList()));
+      Files.writeString(
+          Files.createDirectories(options.outputDirectory).resolve(name + "-slow-appends.txt"),
+          Tables.formatTable(traces) + "\n");
+    }
   }
 
   private void logPhases(String name, FaultPlan plan, String workMetric) throws IOException {

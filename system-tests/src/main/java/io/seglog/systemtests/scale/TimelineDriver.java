@@ -53,6 +53,7 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
     public void sendRecord(
         String topicName, int rangeIndex, long key, byte[] value, SendListener listener) {
       long dueNanos = RecordFormat.getIntendedNanos(ByteBuffer.wrap(value));
+      long sentNanos = System.nanoTime();
       boolean isFirst = !acknowledgedTopics.contains(topicName);
       sender.sendRecord(
           topicName,
@@ -65,7 +66,14 @@ record TimelineDriver(Driver delegate, ScenarioContext context) implements Drive
               if (isFirst) {
                 acknowledgedTopics.add(topicName);
               }
-              context.recordAppend(new TopicRange(topicName, rangeIndex), dueNanos, isFirst);
+              context.recordAppend(
+                  new SlowAppends.Append(
+                      new TopicRange(topicName, rangeIndex),
+                      offset,
+                      dueNanos,
+                      sentNanos,
+                      System.nanoTime(),
+                      isFirst));
               listener.onAcknowledged(offset);
             }
 

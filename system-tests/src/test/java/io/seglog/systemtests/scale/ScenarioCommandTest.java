@@ -35,6 +35,10 @@ class ScenarioCommandTest {
     assertThat(runScenarios(SCENARIO_NAMES))
         .containsPattern("topics created +20 ")
         .containsPattern("clients refreshed +20 ");
+    assertThat(outputDirectory.resolve("rack-loss-slow-appends.txt"))
+        .content()
+        .containsPattern("^LATENCY_MS .* PART .* RANGE .* SHARD .* REPLICAS ")
+        .containsPattern("\\n\\d+ .*:[012] +(true|false) +[0-3] +\\d\\S* +-?\\d+ +\\d,\\d");
   }
 
   @Test
