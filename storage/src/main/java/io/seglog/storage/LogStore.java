@@ -26,6 +26,7 @@ import io.seglog.storage.log.SharedLog;
 import io.seglog.storage.log.TailCache;
 import io.seglog.storage.read.ReadScheduler;
 import io.seglog.storage.recovery.Checkpointer;
+import io.seglog.storage.recovery.ReplicaExtender;
 import io.seglog.storage.recovery.StoreRecovery;
 import io.seglog.storage.space.BulkFiles;
 import io.seglog.storage.space.Cleaner;
@@ -66,6 +67,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
   private final HolePuncher holePuncher;
   private final CleaningPolicy cleaningPolicy;
   private final Cleaner cleaner;
+  private final ReplicaExtender extender;
   private final Cancellable timer;
   private final Map<SegmentId, SegmentHandle> publishedSegments;
 
@@ -107,6 +109,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
         new HolePuncher(context, inventory, space, log, maintenanceWorker, this::handleReadError);
     cleaningPolicy = new CleaningPolicy(context.limits(), inventory.files, cache, space);
     cleaner = new Cleaner(context, inventory, space, log, cache, cleaningPolicy, this::markDamaged);
+    extender = new ReplicaExtender(context, inventory, this::handleReadError);
     List<Replica> replicas = inventory.listReplicas();
     publishedSegments = LinkedHashMap.newLinkedHashMap(replicas.size());
     for (Replica replica : replicas) {
@@ -254,8 +257,8 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
           inventory.files.unusedFiles.forEach(DataFile::releaseIndexBuilder);
           callback.run();
         };
-    cleaner.close(
-        () -> reads.close(() -> log.close(() -> maintenanceWorker.awaitTasks(releaseMemory))));
+    Runnable closeLog = () -> log.close(() -> maintenanceWorker.awaitTasks(releaseMemory));
+    cleaner.close(() -> extender.close(() -> reads.close(closeLog)));
   }
 
   @Override
@@ -326,6 +329,7 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
       log.completeFile();
     }
     cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());
+    extender.handleTick();
     usageCounter.startRound();
     holePuncher.startNextFile();
     cleaner.startPass();

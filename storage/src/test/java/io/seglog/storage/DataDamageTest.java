@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Guards against this: damage to synced data is mistaken for a torn tail and truncated, or is
@@ -250,14 +249,55 @@ final class DataDamageTest {
     fixture.assertBatches(0, 5);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only the unreadable header says which replicas the frame extended",
-      withExceptions = AssertionError.class)
-  void readsLastFrameOfReplicaWhoseSectorWasBadDuringReplay() throws IOException {
+  /** The other replica is deleted, so the bad sector holds the only live chunk of its file. */
+  @ParameterizedTest(name = "restartsBefore={0}, restartsAtRecovery={1}, restartsAfter={2}")
+  @CsvSource({
+    "false, false, false",
+    "true, false, false",
+    "false, true, false",
+    "false, false, true"
+  })
+  void readsLastFrameOfReplicaWhoseSectorWasBadDuringReplay(
+      boolean restartsBefore, boolean restartsAtRecovery, boolean restartsAfter)
+      throws IOException {
     fixture.appendRounds(2, 1, 500);
+    fixture.appendRecord(1, 500);
+    fixture.awaitDurability();
     fixture.appendRecord(0, 500);
     fixture.awaitDurability();
+    fixture.closeStore();
+    String path = fixture.listFiles(".log").getFirst();
+    Repair repair = createTemporaryBadSector(path, 2);
+    fixture.openStore();
+    assertThat(fixture.getSegment(1).getEndOffset()).isZero();
+    fixture.store.deleteSegment(fixture.getSegment(0));
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+    if (restartsBefore) {
+      fixture.restartAfterPowerLoss();
+      fixture.simulator.runFor(Duration.ofMinutes(5));
+    }
+
+    repair.restoreSector();
+    if (restartsAtRecovery) {
+      fixture.restartAfterPowerLoss();
+    }
+    fixture.simulator.runFor(Duration.ofSeconds(6));
+    if (restartsAfter) {
+      fixture.restartAfterPowerLoss();
+      fixture.simulator.runFor(Duration.ofSeconds(1));
+    }
+
+    assertThat(fixture.getSegment(1).getEndOffset()).isOne();
+    fixture.simulator.runFor(Duration.ofMinutes(5));
+    fixture.assertBatches(1, 1);
+    fixture.store.deleteSegment(fixture.getSegment(1));
+    fixture.simulator.runUntil(() -> !fixture.listFiles(".log").contains(path), TIMEOUT);
+  }
+
+  @Test
+  void extendsReplicaByUnreadableLastFrameAfterItsEarlierFrames() throws IOException {
+    fixture.appendRounds(3, 1, 500);
+    long sizeBytes = fixture.getSegment(0).getSizeBytes();
     fixture.appendRecord(1, 500);
     fixture.awaitDurability();
     fixture.closeStore();
@@ -265,8 +305,11 @@ final class DataDamageTest {
 
     fixture.openStore();
     repair.restoreSector();
+    fixture.simulator.runFor(Duration.ofSeconds(6));
 
     assertThat(fixture.getSegment(0).getEndOffset()).isEqualTo(3);
+    assertThat(fixture.getSegment(0).getSizeBytes()).isEqualTo(sizeBytes);
+    fixture.assertBatches(0, 3);
   }
 
   @Test

@@ -116,6 +116,11 @@ public final class IndexFiles {
     badPositionsByNumber.put(file.name.number(), badPositions);
   }
 
+  /** Returns whether the index of {@code file} may omit chunks of bad sectors. Never blocks. */
+  public boolean isProvisional(DataFile file) {
+    return badPositionsByNumber.containsKey(file.name.number());
+  }
+
   /** Rebuilds a provisional index if one of its file's bad sectors has recovered. */
   public synchronized void retryBadSectors(DataFile dataFile) throws IOException {
     List<Long> badPositions = badPositionsByNumber.getOrDefault(dataFile.name.number(), List.of());

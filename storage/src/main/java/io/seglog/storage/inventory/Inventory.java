@@ -245,6 +245,21 @@ public final class Inventory {
     markChanged(replica);
   }
 
+  /** Marks a replica whose last batches may be in unreadable frames of an interval of log files. */
+  public void markUnknownEnd(Replica replica, DataFile firstFile, DataFile lastFile) {
+    markDamaged(replica);
+    replica.recordUnknownEnd(firstFile.name.number(), lastFile.name.number());
+  }
+
+  /**
+   * Extends a replica with an unknown end through {@code extent}. A start before the next
+   * checkpoint finds the extent again, so this needs no event.
+   */
+  public void extendReplica(Replica replica, Extent extent, int addedBytes) {
+    replica.extendToOffset(extent.getEndOffset(), addedBytes, extent.maxTimestamp());
+    markChanged(replica);
+  }
+
   private void markChanged(Replica replica) {
     if (!replica.changed) {
       replica.changed = true;

@@ -169,6 +169,44 @@ public final class Replica {
     replaceSpans(spans);
   }
 
+  /**
+   * Returns the empty last span of a damaged replica, if it has one. Its files had unreadable
+   * frames, which may hold later batches.
+   */
+  public @Nullable Span findUnknownEnd() {
+    List<Span> spans = damaged ? listSpans() : List.of();
+    return spans.isEmpty() || spans.getLast().baseOffset != spans.getLast().endOffset
+        ? null
+        : spans.getLast();
+  }
+
+  /** Adds the span for {@link #findUnknownEnd}, or widens it. */
+  void recordUnknownEnd(long firstLogNumber, long lastLogNumber) {
+    List<Span> spans = listSpans();
+    if (findUnknownEnd() == null) {
+      spans.add(new Span(endOffset, firstLogNumber));
+    }
+    spans.getLast().lastLogNumber = lastLogNumber;
+    replaceSpans(spans);
+  }
+
+  /** Adds the offsets up to {@code limitOffset}, which are in the files of its unknown end. */
+  void extendToOffset(long limitOffset, int addedBytes, long addedMaxTimestamp) {
+    if (findUnknownEnd() == null || limitOffset <= endOffset) {
+      return;
+    }
+    List<Span> spans = listSpans();
+    Span span = spans.getLast();
+    span.endOffset = limitOffset;
+    span.sizeBytes = addedBytes;
+    span.maxTimestamp = addedMaxTimestamp;
+    replaceSpans(spans);
+    endOffset = limitOffset;
+    sizeBytes += addedBytes;
+    maxTimestamp = Math.max(maxTimestamp, addedMaxTimestamp);
+    recordUnknownEnd(span.firstLogNumber, span.lastLogNumber);
+  }
+
   /** Returns the spans that end after {@code offset}. */
   public List<Span> getSpansFrom(long offset) {
     List<Span> spans = listSpans();

@@ -8,8 +8,8 @@ import io.seglog.storage.format.SegmentEvent;
 import io.seglog.storage.inventory.DataFile;
 import io.seglog.storage.inventory.Inventory;
 import io.seglog.storage.inventory.Replica;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +22,11 @@ final class LogReplay {
   private final Inventory inventory;
   private final StoreMetrics metrics;
 
-  /** Replicas that may have had batches in a frame whose header is unreadable. */
-  private final Set<Replica> suspectReplicas = new LinkedHashSet<>();
+  /**
+   * The replicas whose last batches may be in frames with unreadable headers, and the first file
+   * that may hold those.
+   */
+  private final Map<Replica, DataFile> gapFilesByReplica = new LinkedHashMap<>();
 
   private @Nullable LocatedFrame lastFrame;
   private @Nullable LocatedFrame lastAppliedFrame;
@@ -70,8 +73,13 @@ final class LogReplay {
       } else {
         metrics.tornFrames.increment();
       }
+      DataFile lastFile = lastFrame.file;
+      gapFilesByReplica.forEach((replica, firstFile) -> {
+        if (!replica.deleted) {
+          inventory.markUnknownEnd(replica, firstFile, lastFile);
+        }
+      });
     }
-    suspectReplicas.forEach(inventory::markDamaged);
   }
 
   private void recoverLostFrames(DataFile file, Frame.Header nextFrame) {
@@ -87,7 +95,7 @@ final class LogReplay {
     for (Replica replica : inventory.listReplicas()) {
       if (replica.sealedEndOffset == StoredSegment.NOT_SEALED
           || replica.endOffset < replica.sealedEndOffset) {
-        suspectReplicas.add(replica);
+        gapFilesByReplica.putIfAbsent(replica, gapFile);
       }
     }
   }
@@ -114,8 +122,10 @@ final class LogReplay {
   }
 
   private void applyChunk(DataFile file, Replica replica, Frame.Chunk chunk) {
-    // The chunk's base offset shows whether a lost frame held batches of this replica.
-    suspectReplicas.remove(replica);
+    if (chunk.intact()) {
+      // Its base offset shows whether a lost frame held batches of this replica.
+      gapFilesByReplica.remove(replica);
+    }
     replica.damaged |= !chunk.intact() || chunk.baseOffset() != replica.endOffset;
     long baseOffset = chunk.intact() ? chunk.baseOffset() : replica.endOffset;
     if (baseOffset > replica.endOffset && gapFile != null) {
