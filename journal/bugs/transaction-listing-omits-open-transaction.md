@@ -1,18 +1,27 @@
 # Kafka's transaction queries omit what is open
 
-**Status:** DescribeTransactions is fixed; ListTransactions is open
+**Status:** fixed
 
 **Found by:** reading.
 
-**Symptom:** DescribeTransactions lacked partitions for 10 s after a change of the coordinator. ListTransactions omits a transaction while its ranges change leaders, and Flink's pooled naming uses that listing.
+**Symptom:** DescribeTransactions lacked partitions for 10 s after a change of the coordinator. It, ListTransactions and `seglog transaction list` omitted a transaction while its ranges changed leaders, and Flink's pooled naming uses that listing.
 
-**Cause:** The first used the coordinator's hints. For the second, only a range's current leader knows a version 2 transaction.
+**Cause:** The first used the coordinator's hints. Otherwise only a range's current leader listed a transaction, and nothing noticed a range without one. A client also asks the brokers at different instants, between which a range can move.
 
-**Fix:** DescribeTransactions asks every broker, and fails retryably if one is silent. It can still lack a range that has no leader at that moment.
+**Fix:** One broker asks every broker and then every shard. The shard has the transactions of sealed segments, and names the process that leads each active one. If that has not answered, the listing is refused retryably.
+A former leader keeps its entries until their transactions end, because it is fenced before its segment is sealed.
 
-**Not built, for lack of time:** Shard leaders could list the open entries of their seals, and refuse while an active segment's leader is dead. A client asks the brokers at different instants, so a former leader would also have to list a transaction until it ends.
-Marking each version 2 transaction in its register would be exact, but adds a write to every transaction, and a scan of all ids to every listing.
+| Option | Result |
+|---|---|
+| Each broker lists its ranges, and each shard leader its seals | Rejected on paper. A shard's leadership can move between the client's requests too, and the removal of duplicates trusts a broker that the client may not ask. |
+| Every broker returns the whole listing | Exact, but quadratic in the brokers, and Java's admin client returns every copy. |
+| Digests of the active segments on both sides | Rejected on paper. In a large cluster some segment always rolls between the two. |
+| A mark in the register | A write more for each version 2 transaction, and a scan of all ids for each listing |
+| The lowest live broker lists | Chosen. Alone it would return an empty list to a client whose Metadata predates that broker's restart, so the next broker also lists for 15 s. |
 
-**Cost:** A description is one call per broker and data loop.
+**Cost:** A listing or description is one call per broker, data loop and shard, and a scan of all ranges. Any unavailable shard or stalled range refuses it, so Flink's pooled naming cannot restore a job until that ends.
+A client can get duplicates for 15 s after the lowest broker's return.
 
-**Tests:** `OpenTransactionTest.everyBrokerDescribesPartitionsRightAfterRestartOfCoordinator`. `listsOpenTransactionOrFailsRightAfterRestartOfItsLeader` is expected to fail.
+**Remains:** As on Kafka, a client whose Metadata lacks a broker that the others have seen live for 15 s gets an incomplete result.
+
+**Tests:** `OpenTransactionTest.listsOpenTransactionOrFailsRightAfterRestartOfItsLeader`, `listsOpenTransactionOrFailsWhileItsRangeChangesLeaders` and `everyBrokerDescribesPartitionsRightAfterRestartOfCoordinator`.

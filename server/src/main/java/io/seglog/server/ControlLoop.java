@@ -102,6 +102,6 @@ public record ControlLoop(
         topicAdmin,
         groups,
         transactions,
-        new TransactionAdmin(rpc, membership, transactions));
+        new TransactionAdmin(rpc, membership, router, membership.getShardMap(), transactions));
   }
 }

@@ -4,9 +4,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ListTransactionsRequest;
-import io.seglog.protocol.message.ParticipantHints;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
-import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionalIdNotice;
 import java.util.concurrent.TimeUnit;
@@ -26,9 +24,8 @@ final class CoordinatorMethods {
           MessageType.LIST_LOCAL_TRANSACTIONS,
           ListTransactionsRequest.parser(),
           TransactionListing.parser());
-  static final RpcMethod<TransactionKey, ParticipantHints> LIST_HINTS =
-      new RpcMethod<>(
-          MessageType.LIST_PARTICIPANT_HINTS, TransactionKey.parser(), ParticipantHints.parser());
+  static final RpcMethod<Empty, Empty> PING_LISTER =
+      new RpcMethod<>(MessageType.PING_TRANSACTION_LISTER, Empty.parser(), Empty.parser());
 
   private CoordinatorMethods() {}
 }

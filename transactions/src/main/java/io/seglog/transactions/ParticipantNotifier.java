@@ -7,7 +7,6 @@ import io.seglog.membership.Membership;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
-import io.seglog.protocol.message.ParticipantHints;
 import io.seglog.protocol.message.ParticipantOutcome;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
@@ -85,19 +84,6 @@ final class ParticipantNotifier {
             });
       }
     }
-  }
-
-  ParticipantHints listHints(TransactionKey transaction) {
-    var response = ParticipantHints.newBuilder();
-    Map<Loop, Hint> hints = hintsByTransaction.findValue(new Key(transaction));
-    if (hints != null) {
-      hints.forEach((loop, hint) ->
-          response
-              .addHintsBuilder()
-              .setRange(hint.participant().getRange())
-              .setBrokerId(loop.brokerId()));
-    }
-    return response.build();
   }
 
   private void storeHint(Hint hint) {

@@ -2,6 +2,8 @@ package io.seglog.transactions;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
@@ -29,13 +31,20 @@ public final class TransactionAdmin {
   private final Membership membership;
   private final TransactionCoordinator coordinator;
   private final TransactionLister lister;
+  private final ListerSelector listerSelector;
 
   /** {@code rpc} belongs to the control loop. */
-  public TransactionAdmin(RpcNode rpc, Membership membership, TransactionCoordinator coordinator) {
+  public TransactionAdmin(
+      RpcNode rpc,
+      Membership membership,
+      MetadataService metadata,
+      ShardMap shardMap,
+      TransactionCoordinator coordinator) {
     this.rpc = rpc;
     this.membership = membership;
     this.coordinator = coordinator;
-    lister = new TransactionLister(rpc, membership, coordinator);
+    lister = new TransactionLister(rpc, membership, metadata, shardMap, coordinator);
+    listerSelector = new ListerSelector(rpc, membership);
     rpc.registerMethod(
         TransactionMethods.LIST_TRANSACTIONS,
         call -> lister.listTransactions(call.getRequest(), call::sendResponse));
@@ -52,7 +61,14 @@ public final class TransactionAdmin {
     return lister;
   }
 
-  /** Asks every broker. An absent or expired id fails with {@code UNKNOWN_TRANSACTIONAL_ID}. */
+  public ListerSelector getListerSelector() {
+    return listerSelector;
+  }
+
+  /**
+   * Asks every broker and shard. An absent or expired id fails with {@code
+   * UNKNOWN_TRANSACTIONAL_ID}.
+   */
   public void describeId(
       String transactionalId, Consumer<Result<TransactionalIdDescription>> callback) {
     readLiveState(

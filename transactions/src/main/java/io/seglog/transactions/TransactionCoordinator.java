@@ -10,7 +10,6 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
-import io.seglog.protocol.message.ParticipantHints;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -86,9 +85,6 @@ public final class TransactionCoordinator {
             ids.recordState(
                 new IdState(notice.getTransactionalId(), notice.getRecord()),
                 /* isWritten= */ false));
-    rpc.registerMethod(
-        CoordinatorMethods.LIST_HINTS,
-        call -> call.sendResponse(notifier.listHints(call.getRequest())));
   }
 
   public static Result<Empty> validateId(String transactionalId) {
@@ -297,22 +293,6 @@ public final class TransactionCoordinator {
             callback.accept(Result.ofFailure(issuer.getFailure()));
           }
         });
-  }
-
-  /** Reports the hints that the preferred coordinator has for {@code transaction}. */
-  void fetchHints(TransactionKey transaction, Consumer<Result<ParticipantHints>> callback) {
-    Member preferred =
-        selector.selectCoordinator(TransactionNumbers.getHash(transaction.getProducerId()));
-    if (selector.isLocal(preferred)) {
-      callback.accept(Result.ofValue(notifier.listHints(transaction)));
-    } else {
-      rpc.call(
-          Endpoint.ofControlLoop(preferred.info()),
-          CoordinatorMethods.LIST_HINTS,
-          transaction,
-          CoordinatorMethods.TIMEOUT_NANOS,
-          callback);
-    }
   }
 
   void addHints(RegisterParticipantsRequest request) {

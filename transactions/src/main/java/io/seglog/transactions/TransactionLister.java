@@ -5,18 +5,24 @@ import static java.util.stream.Collectors.toSet;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ParticipantMethods;
-import io.seglog.protocol.RangeId;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
+import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.ListTransactionsRequest;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.OpenTransaction;
-import io.seglog.protocol.message.ParticipantHints;
+import io.seglog.protocol.message.Operation;
+import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.ShardInfo;
+import io.seglog.protocol.message.ShardTransactions;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -29,13 +35,17 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Lists open transactions. Only the leaders of their ranges know them, so it asks those. */
+/**
+ * Lists open transactions. It asks every broker, and then every shard. By then, the segment of each
+ * acknowledged batch is either sealed, so that the shard has its transaction, or the shard names
+ * its leader. That process lists the transaction until it ends, also after it has lost the range.
+ */
 public final class TransactionLister {
   private static final int MAX_CONCURRENT_CALL_COUNT = 128;
   private static final int MAX_CONCURRENT_LISTING_COUNT = 4;
@@ -50,11 +60,20 @@ public final class TransactionLister {
 
   private final RpcNode rpc;
   private final Membership membership;
+  private final MetadataService metadata;
+  private final ShardMap shardMap;
   private final TransactionCoordinator coordinator;
   private final ConcurrencyLimiter localListings;
   private final ConcurrencyLimiter clusterListings;
 
-  TransactionLister(RpcNode rpc, Membership membership, TransactionCoordinator coordinator) {
+  TransactionLister(
+      RpcNode rpc,
+      Membership membership,
+      MetadataService metadata,
+      ShardMap shardMap,
+      TransactionCoordinator coordinator) {
+    this.metadata = metadata;
+    this.shardMap = shardMap;
     this.rpc = rpc;
     this.membership = membership;
     this.coordinator = coordinator;
@@ -71,120 +90,127 @@ public final class TransactionLister {
                         result.map(transactions ->
                             TransactionListing.newBuilder()
                                 .addAllTransactions(transactions)
+                                .setBroker(membership.getLocalMember().identity())
                                 .build()))));
   }
 
   /**
-   * Reports this broker's part of the undecided transactions, for a client that asks every broker.
-   * Of a transaction's leaders, the one with the lowest id lists it.
+   * Lists each transaction that has an acknowledged batch before this call and is open until {@code
+   * callback}, unless the listing has problems.
    */
-  public void listBrokerShare(Consumer<Result<List<OpenTransaction>>> callback) {
-    listLocalTransactions(
-        ListTransactionsRequest.getDefaultInstance(),
-        Result.forwardFailure(
-            callback,
-            transactions -> {
-              List<OpenTransaction> undecided =
-                  transactions.stream()
-                      .filter(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN)
-                      .toList();
-              findTransactionsOfLowerLeaders(
-                  undecided,
-                  omittedKeys ->
-                      callback.accept(
-                          Result.ofValue(
-                              undecided.stream()
-                                  .filter(open -> !omittedKeys.contains(open.getTransaction()))
-                                  .toList())));
-            }));
-  }
-
-  /** Lists the transactions that are open in any range of the cluster. */
-  void listTransactions(ListTransactionsRequest request, Consumer<TransactionListing> callback) {
+  public void listTransactions(
+      ListTransactionsRequest request, Consumer<TransactionListing> callback) {
     clusterListings.submitTask(
         done ->
-            this.<Member, TransactionListing>collectValues(
+            this.<Member, Result<TransactionListing>>collectValues(
                 membership.getView(MemberViews.LIVE),
-                (broker, brokerDone) -> listTransactionsOfBroker(broker, request, brokerDone),
-                listings ->
-                    done.accept(
-                        TransactionListing.newBuilder()
-                            .addAllTransactions(
-                                mergeTransactions(
-                                    listings.stream()
-                                        .flatMap(
-                                            listing -> listing.getTransactionsList().stream())))
-                            .addAllProblems(
-                                listings.stream()
-                                    .flatMap(listing -> listing.getProblemsList().stream())
-                                    .toList())
-                            .build())),
+                (broker, brokerDone) ->
+                    rpc.call(
+                        Endpoint.ofControlLoop(broker.info()),
+                        CoordinatorMethods.LIST_LOCAL_TRANSACTIONS,
+                        request,
+                        BROKER_TIMEOUT_NANOS,
+                        brokerDone),
+                results ->
+                    addShardListings(
+                        request.getTransactionalId(),
+                        results.stream().filter(Result::isSuccess).map(Result::getValue).toList(),
+                        done)),
         callback);
   }
 
-  /** A hint outlives its range's leader and its topic, so the hinted leader must confirm it. */
-  private void findTransactionsOfLowerLeaders(
-      List<OpenTransaction> transactions, Consumer<Set<TransactionKey>> callback) {
-    this.<OpenTransaction, Result<ParticipantHints>>collectValues(
-        transactions,
-        (open, done) -> coordinator.fetchHints(open.getTransaction(), done),
-        hints ->
-            this.<ParticipantHints.Hint, List<TransactionKey>>collectValues(
-                hints.stream().flatMap(this::selectLowerLeaders).distinct().toList(),
-                this::listOpenKeys,
-                keys -> callback.accept(keys.stream().flatMap(List::stream).collect(toSet()))));
+  private void addShardListings(
+      String selectedId,
+      List<TransactionListing> brokerListings,
+      Consumer<TransactionListing> callback) {
+    List<ShardInfo> shards = shardMap.listShards();
+    var problems = new TreeSet<String>();
+    if (shards.isEmpty()) {
+      problems.add(Operations.SHARD_MAP_INCOMPLETE.getMessage());
+    }
+    Set<Long> listedIncarnations =
+        brokerListings.stream()
+            .map(listing -> listing.getBroker().getIncarnation())
+            .collect(toSet());
+    this.<ShardInfo, List<RangeProducer>>collectValues(
+        shards,
+        (shard, done) -> listShard(shard, listedIncarnations, problems, done),
+        sealedEntries ->
+            identifyTransactions(
+                selectedId,
+                sealedEntries.stream()
+                    .flatMap(List::stream)
+                    .filter(entry -> maySelectEntry(selectedId, entry)),
+                sealed -> {
+                  if (sealed.isFailure()) {
+                    problems.add(
+                        "the transactions of sealed segments are missing: "
+                            + sealed.getFailure().getCode());
+                  }
+                  Stream<OpenTransaction> parts =
+                      Stream.concat(
+                          brokerListings.stream()
+                              .flatMap(listing -> listing.getTransactionsList().stream()),
+                          sealed.isSuccess() ? sealed.getValue().stream() : Stream.empty());
+                  callback.accept(
+                      TransactionListing.newBuilder()
+                          .addAllTransactions(
+                              mergeTransactions(parts).stream()
+                                  .map(TransactionLister::removeOutdatedRanges)
+                                  .filter(open -> open.getRangesCount() > 0)
+                                  .toList())
+                          .addAllProblems(problems)
+                          .build());
+                }));
   }
 
-  /** Returns one range of each hinted leader whose id is below this broker's. */
-  private Stream<ParticipantHints.Hint> selectLowerLeaders(Result<ParticipantHints> hints) {
-    var hintsByBrokerId = new TreeMap<Integer, ParticipantHints.Hint>();
-    if (hints.isSuccess()) {
-      hints
-          .getValue()
-          .getHintsList()
-          .forEach(hint -> hintsByBrokerId.put(hint.getBrokerId(), hint));
-    }
-    return hintsByBrokerId.headMap(membership.getLocalMember().getBrokerId()).values().stream();
-  }
-
-  /** Reports the open transactions of the hinted range, or none if its broker does not lead it. */
-  private void listOpenKeys(ParticipantHints.Hint hint, Consumer<List<TransactionKey>> callback) {
-    Member leader = membership.findMember(hint.getBrokerId());
-    if (leader == null || leader.liveness() != Liveness.ALIVE) {
-      callback.accept(List.of());
-      return;
-    }
-    rpc.call(
-        Endpoint.ofRange(leader.info(), RangeId.fromKey(hint.getRange())),
-        ParticipantMethods.LIST_PRODUCERS,
-        ListProducersRequest.newBuilder().setRange(hint.getRange()).build(),
+  /** Reports the shard's entries, and adds to {@code problems} what the listing lacks of it. */
+  private void listShard(
+      ShardInfo shard,
+      Set<Long> listedIncarnations,
+      Set<String> problems,
+      Consumer<List<RangeProducer>> callback) {
+    metadata.submitOperation(
+        Operation.newBuilder()
+            .setTransactionListingShardId(shard.getShardId())
+            .setIntervalEpoch(shard.getIntervalEpoch())
+            .build(),
         CoordinatorMethods.TIMEOUT_NANOS,
-        result ->
-            callback.accept(
-                result.isFailure()
-                    ? List.of()
-                    : result.getValue().getProducersList().stream()
-                        .filter(RangeProducer::hasOpenTransaction)
-                        .map(TransactionLister::createKey)
-                        .toList()));
+        result -> {
+          if (result.isFailure()) {
+            problems.add(
+                "the transactions of shard %d are missing: %s"
+                    .formatted(shard.getShardId(), result.getFailure().getCode()));
+            callback.accept(List.of());
+            return;
+          }
+          ShardTransactions listing = result.getValue().getTransactions();
+          for (BrokerIdentity leader : listing.getLeadersList()) {
+            if (!listedIncarnations.contains(leader.getIncarnation())) {
+              problems.add(
+                  "the transactions of broker %d are missing: the process that leads its active segments has not listed them"
+                      .formatted(leader.getBrokerId()));
+            }
+          }
+          callback.accept(listing.getProducersList());
+        });
   }
 
-  private void listTransactionsOfBroker(
-      Member broker, ListTransactionsRequest request, Consumer<TransactionListing> callback) {
-    rpc.call(
-        Endpoint.ofControlLoop(broker.info()),
-        CoordinatorMethods.LIST_LOCAL_TRANSACTIONS,
-        request,
-        BROKER_TIMEOUT_NANOS,
-        result ->
-            callback.accept(
-                result.isSuccess()
-                    ? result.getValue()
-                    : TransactionListing.newBuilder()
-                        .addProblems(
-                            "the transactions of broker %d are missing: %s"
-                                .formatted(broker.getBrokerId(), result.getFailure().getCode()))
-                        .build()));
+  private static boolean maySelectEntry(String selectedId, RangeProducer entry) {
+    return selectedId.isEmpty()
+        || TransactionNumbers.getHash(entry.getProducerId()) == TopicNames.hashName(selectedId);
+  }
+
+  /** Keeps one entry per range. No range has the marker of a transaction that is open. */
+  private static OpenTransaction removeOutdatedRanges(OpenTransaction open) {
+    var entriesByRange = new LinkedHashMap<RangeKey, RangeProducer>();
+    for (RangeProducer entry : open.getRangesList()) {
+      if (!entry.getMayBeOutdated() || open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN) {
+        entriesByRange.merge(
+            entry.getRange(), entry, (first, second) -> first.getMayBeOutdated() ? second : first);
+      }
+    }
+    return open.toBuilder().clearRanges().addAllRanges(entriesByRange.values()).build();
   }
 
   private void listLocalTransactions(
@@ -208,19 +234,22 @@ public final class TransactionLister {
                 Result.forwardFailure(
                     done,
                     responses ->
-                        identifyTransactions(request.getTransactionalId(), responses, done))),
+                        identifyTransactions(
+                            request.getTransactionalId(),
+                            responses.stream()
+                                .flatMap(response -> response.getProducersList().stream())
+                                .map(entry ->
+                                    entry.toBuilder().setLeaderId(broker.getBrokerId()).build()),
+                            done))),
         callback);
   }
 
   private void identifyTransactions(
       String selectedId,
-      List<ListProducersResponse> responses,
+      Stream<RangeProducer> entries,
       Consumer<Result<List<OpenTransaction>>> callback) {
     List<OpenTransaction> transactions =
-        mergeTransactions(
-            responses.stream()
-                .flatMap(response -> response.getProducersList().stream())
-                .map(this::createTransaction));
+        mergeTransactions(entries.map(TransactionLister::createTransaction));
     var limiter = new ConcurrencyLimiter(coordinator.getEventLoop(), MAX_CONCURRENT_CALL_COUNT);
     FanOut.<OpenTransaction, OpenTransaction>collectResults(
         transactions,
@@ -234,10 +263,10 @@ public final class TransactionLister {
                         .toList())));
   }
 
-  private OpenTransaction createTransaction(RangeProducer producer) {
+  private static OpenTransaction createTransaction(RangeProducer producer) {
     return OpenTransaction.newBuilder()
         .setTransaction(createKey(producer))
-        .addRanges(producer.toBuilder().setLeaderId(membership.getLocalMember().getBrokerId()))
+        .addRanges(producer)
         .build();
   }
 

@@ -7,6 +7,7 @@ import io.seglog.kafka.cluster.KnownRoutes;
 import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ApiRegistry;
+import io.seglog.kafka.connection.ClientNetwork;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
@@ -19,6 +20,7 @@ import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.OpenTransaction;
 import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionalIdDescription;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
@@ -66,6 +68,11 @@ public record TransactionQueryHandler(
   private static final int MAX_CONCURRENT_ID_COUNT = 128;
   private static final int HEAP_BYTES_PER_PRODUCER = 128;
 
+  /** A client repeats a refused listing without asking a broker that has returned meanwhile. */
+  private static final class ListingRole {
+    boolean isLister;
+  }
+
   public void registerApis(ApiRegistry registry) {
     registry.registerApi(
         ApiKeys.LIST_TRANSACTIONS, 1, ListTransactionsRequest.class, this::listTransactions);
@@ -90,17 +97,54 @@ public record TransactionQueryHandler(
       call.sendResponse(response);
       return;
     }
+    ListingRole role = call.getConnection().getState(ListingRole.class, _ -> new ListingRole());
+    ClientNetwork network = call.getConnection().getNetwork();
+    if (role.isLister) {
+      sendListing(call, role, response);
+      return;
+    }
+    context.<Result<Boolean>>callControlLoop(
+        done ->
+            context
+                .broker()
+                .transactionAdmin()
+                .getListerSelector()
+                .checkLocalRole(network::hasListener, done),
+        isLister -> {
+          if (isLister.isFailure()) {
+            call.sendResponse(response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
+          } else if (isLister.getValue()) {
+            sendListing(call, role, response);
+          } else {
+            call.sendResponse(response);
+          }
+        });
+  }
+
+  private void sendListing(
+      KafkaCall<ListTransactionsRequest> call,
+      ListingRole role,
+      ListTransactionsResponseData response) {
+    ListTransactionsRequestData request = call.getRequest().data();
     var producerIds = new HashSet<>(request.producerIdFilters());
-    context.<Result<List<OpenTransaction>>>callControlLoop(
-        context.broker().transactionAdmin().getLister()::listBrokerShare,
-        result -> {
-          if (result.isFailure()) {
+    context.<TransactionListing>callControlLoop(
+        done ->
+            context
+                .broker()
+                .transactionAdmin()
+                .getLister()
+                .listTransactions(
+                    io.seglog.protocol.message.ListTransactionsRequest.getDefaultInstance(), done),
+        listing -> {
+          role.isLister = listing.getProblemsCount() > 0;
+          if (role.isLister) {
             call.sendResponse(response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
             return;
           }
-          for (OpenTransaction open : result.getValue()) {
+          for (OpenTransaction open : listing.getTransactionsList()) {
             long producerId = open.getTransaction().getProducerId();
-            if ((producerIds.isEmpty() || producerIds.contains(producerId))
+            if (open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN
+                && (producerIds.isEmpty() || producerIds.contains(producerId))
                 && open.getRangesList().stream()
                     .anyMatch(range ->
                         range.getOpenTransaction().getAgeMillis() > request.durationFilter())

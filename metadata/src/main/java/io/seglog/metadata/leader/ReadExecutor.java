@@ -154,6 +154,22 @@ final class ReadExecutor {
       read.complete(
           Result.ofValue(
               OperationResult.newBuilder().setPrefixCount(count).build().toByteString()));
+    } else if (read.operation().hasTransactionListingShardId()) {
+      OpenTransactionScanner.scanShard(
+          context.getEventLoop(),
+          state.getTopics(),
+          result -> {
+            if (closed) {
+              rejectRead(read);
+            } else if (!refuseIfMoved(read)) {
+              read.complete(
+                  result.map(listing ->
+                      OperationResult.newBuilder()
+                          .setTransactions(listing)
+                          .build()
+                          .toByteString()));
+            }
+          });
     } else if (read.operation().hasGetShardHealth()) {
       ShardHealthScanner.scanShard(
           read.operation().getGetShardHealth(),

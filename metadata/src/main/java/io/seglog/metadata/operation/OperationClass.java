@@ -54,6 +54,7 @@ public enum OperationClass {
           CHECK_REPLICA,
           LIST_REPLICAS,
           GET_SHARD_HEALTH,
+          TRANSACTION_LISTING_SHARD_ID,
           KIND_NOT_SET ->
           SCAN;
     };

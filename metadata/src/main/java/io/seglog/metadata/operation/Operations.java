@@ -83,6 +83,7 @@ public final class Operations {
       case LIST_REPLICAS -> OptionalInt.of(operation.getListReplicas().getShardId());
       case GET_SHARD_HEALTH -> OptionalInt.of(operation.getGetShardHealth().getShardId());
       case SPLIT_SHARD_ID -> OptionalInt.of(operation.getSplitShardId());
+      case TRANSACTION_LISTING_SHARD_ID -> OptionalInt.of(operation.getTransactionListingShardId());
       case COUNT_PREFIX -> OptionalInt.of(operation.getCountPrefix().getShardId());
       case REGISTER -> OptionalInt.of(operation.getRegister().getShardId());
       case RESUME_CLEANUP -> OptionalInt.of(operation.getResumeCleanup().getShardId());
@@ -120,6 +121,7 @@ public final class Operations {
           LIST_REPLICAS,
           COUNT_PREFIX,
           GET_SHARD_HEALTH,
+          TRANSACTION_LISTING_SHARD_ID,
           RESUME_CLEANUP,
           SPLIT_SHARD_ID,
           REGISTER,

@@ -13,6 +13,7 @@ import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicConfig;
+import io.seglog.protocol.message.TransactionEntry;
 import io.seglog.protocol.message.shard.ChainRecord;
 import io.seglog.protocol.message.shard.RangeRecord;
 import java.util.List;
@@ -113,6 +114,11 @@ public final class Range {
   /** Returns whether a transaction is open, and no broker is known to have loaded the range. */
   public boolean isIdleWithOpenTransaction() {
     return isIdle() && transactions.hasOpenEntries();
+  }
+
+  /** Returns the transactions that are open at the sealed end. */
+  public List<TransactionEntry> listOpenTransactions() {
+    return transactions.toState().getOpenEntriesList();
   }
 
   SealedTransactions getTransactions() {

@@ -1,15 +1,20 @@
 package io.seglog.replication.leader;
 
+import io.seglog.protocol.RangeId;
+import io.seglog.protocol.message.RangeProducer;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
 import io.seglog.protocol.message.TransactionParticipant;
 import io.seglog.replication.peer.Ticker;
 import io.seglog.replication.producer.Transaction;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.SequencedSet;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Learns the outcome of one transaction for all ranges of a data loop in which it has no marker.
@@ -25,7 +30,13 @@ final class OutcomeWatch {
   private final LeaderContext context;
   private final ParticipantService service;
   private final TransactionKey key;
-  private final SequencedSet<RangeParticipant> participants = new LinkedHashSet<>(2);
+  private final Set<RangeParticipant> participants = new LinkedHashSet<>(2);
+
+  /**
+   * The ranges that this loop has stopped leading. Until their segments are sealed, which the loop
+   * does not learn, nobody else can list the transaction.
+   */
+  private final Map<RangeId, RangeProducer> formerRanges = new LinkedHashMap<>(0);
 
   /** The transaction in the range that opened it first, which may have left this watch. */
   private Transaction oldest;
@@ -60,6 +71,7 @@ final class OutcomeWatch {
   /** The first participant asks the coordinator for a notice of the outcome. */
   void addParticipant(RangeParticipant participant, Transaction transaction) {
     participants.add(participant);
+    formerRanges.remove(participant.getRange().getRangeId());
     recordAge(transaction);
     if (participants.size() == 1) {
       requestNotice();
@@ -68,6 +80,30 @@ final class OutcomeWatch {
 
   void removeParticipant(RangeParticipant participant) {
     participants.remove(participant);
+  }
+
+  /** Keeps {@code entry} for listings while the transaction is open. */
+  void addFormerRange(RangeProducer.Builder entry) {
+    if (outcome == TransactionOutcome.TRANSACTION_OPEN) {
+      formerRanges.put(RangeId.fromKey(entry.getRange()), entry.setMayBeOutdated(true).build());
+    }
+  }
+
+  Stream<RangeProducer> streamFormerRanges() {
+    return formerRanges.values().stream()
+        .map(entry ->
+            entry.toBuilder()
+                .setOpenTransaction(
+                    entry.getOpenTransaction().toBuilder().setAgeMillis(getAgeMillis()))
+                .build());
+  }
+
+  int getFormerRangeCount() {
+    return formerRanges.size();
+  }
+
+  boolean hasRanges() {
+    return !participants.isEmpty() || !formerRanges.isEmpty();
   }
 
   void recordAge(Transaction transaction) {
@@ -92,6 +128,9 @@ final class OutcomeWatch {
   void applyOutcome(TransactionOutcome newOutcome) {
     if (!isDecided()) {
       outcome = newOutcome;
+      if (outcome != TransactionOutcome.TRANSACTION_OPEN) {
+        formerRanges.clear();
+      }
       if (isDecided()) {
         List.copyOf(participants)
             .forEach(participant -> participant.handleDecision(key.getProducerId()));
@@ -155,14 +194,9 @@ final class OutcomeWatch {
         });
   }
 
-  /** The range in the hint only lets a listing confirm that this broker has the transaction. */
   private void requestNotice() {
     service
         .getResolver()
-        .registerParticipant(
-            TransactionParticipant.newBuilder()
-                .setRange(participants.getFirst().getRange().getRangeId().toKey())
-                .setTransaction(key)
-                .build());
+        .registerParticipant(TransactionParticipant.newBuilder().setTransaction(key).build());
   }
 }

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ public final class ParticipantService {
   private @Nullable TransactionResolver resolver;
   private int numberReadCount;
   private volatile long openCount;
+  private volatile long formerRangeCount;
   private volatile long watchCount;
   private volatile long oldCount;
   private volatile long unknownCount;
@@ -111,7 +113,8 @@ public final class ParticipantService {
         .memory()
         .addSource(
             MemoryKind.OPEN_TRANSACTIONS,
-            () -> openCount * OPEN_TRANSACTION_BYTES + watchCount * WATCH_BYTES);
+            () ->
+                (openCount + formerRangeCount) * OPEN_TRANSACTION_BYTES + watchCount * WATCH_BYTES);
     context.peers().ticker().addTask(this::onTick);
   }
 
@@ -169,7 +172,7 @@ public final class ParticipantService {
 
   void removeFromWatch(OutcomeWatch watch, RangeParticipant participant) {
     watch.removeParticipant(participant);
-    if (watch.getParticipantCount() == 0) {
+    if (!watch.hasRanges()) {
       watchesByKey.remove(watch.getKey(), watch);
     }
   }
@@ -191,14 +194,17 @@ public final class ParticipantService {
           activeParticipants.remove(participant);
         }
       }
+      watchesByKey.values().removeIf(watch -> !watch.hasRanges());
       watchesByKey.values().forEach(OutcomeWatch::readOutcomeIfDue);
       watchCount = watchesByKey.size();
+      formerRangeCount =
+          watchesByKey.values().stream().mapToLong(OutcomeWatch::getFormerRangeCount).sum();
       openCount = countTransactions(_ -> true);
       oldCount = countTransactions(watch -> watch.getAgeMillis() >= OLD_TRANSACTION_MILLIS);
       unknownCount =
           countTransactions(watch -> watch.getOutcome() == TransactionOutcome.TRANSACTION_UNKNOWN);
     }
-    return !activeParticipants.isEmpty();
+    return !activeParticipants.isEmpty() || !watchesByKey.isEmpty();
   }
 
   private long countTransactions(Predicate<OutcomeWatch> filter) {
@@ -275,20 +281,19 @@ public final class ParticipantService {
   }
 
   private Result<ListProducersResponse> listOpenTransactions(ListProducersRequest request) {
+    LongPredicate isSelected =
+        producerId ->
+            !request.hasIdHash() || TransactionNumbers.getHash(producerId) == request.getIdHash();
     return createListing(
-        activeParticipants.stream()
-            .filter(RangeParticipant::isActive)
-            .flatMap(participant ->
-                participant.getOpenTransactions().stream()
-                    .filter(open ->
-                        !request.hasIdHash()
-                            || TransactionNumbers.getHash(open.getTransaction().getProducerId())
-                                == request.getIdHash())
-                    .map(open ->
-                        addRange(
-                            ProducerListings.describeTransaction(
-                                open.getTransaction(), context.getSeconds()),
-                            participant.getRange()))));
+        Stream.concat(
+            activeParticipants.stream()
+                .flatMap(participant ->
+                    participant.getOpenTransactions().stream()
+                        .filter(open -> isSelected.test(open.getTransaction().getProducerId()))
+                        .map(open -> participant.describeTransaction(open).build())),
+            watchesByKey.values().stream()
+                .filter(watch -> isSelected.test(watch.getKey().getProducerId()))
+                .flatMap(OutcomeWatch::streamFormerRanges)));
   }
 
   private static RangeProducer addRange(

@@ -11,6 +11,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.RangeProducer;
 import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -19,6 +20,7 @@ import io.seglog.replication.AppendListener;
 import io.seglog.replication.AppendOptions;
 import io.seglog.replication.LeaderRange;
 import io.seglog.replication.TransactionMode;
+import io.seglog.replication.producer.ProducerListings;
 import io.seglog.replication.producer.Transaction;
 import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.loop.FanOut;
@@ -90,6 +92,13 @@ final class RangeParticipant {
     return table;
   }
 
+  RangeProducer.Builder describeTransaction(OpenTransaction open) {
+    return ProducerListings.describeTransaction(open.getTransaction(), context.getSeconds())
+        .setRange(range.getRangeId().toKey())
+        .setTopicName(range.getTopicName())
+        .setMayBeOutdated(!isActive());
+  }
+
   Collection<OpenTransaction> getOpenTransactions() {
     return openByProducer.values();
   }
@@ -121,9 +130,12 @@ final class RangeParticipant {
     previous.values().forEach(open -> service.removeFromWatch(open.getWatch(), this));
   }
 
-  /** Stops to watch the transactions of a range that this loop no longer leads. */
+  /** Leaves only a listing entry for each transaction of a range that this loop no longer leads. */
   void removeAllTransactions() {
-    openByProducer.values().forEach(open -> service.removeFromWatch(open.getWatch(), this));
+    for (OpenTransaction open : openByProducer.values()) {
+      open.getWatch().addFormerRange(describeTransaction(open));
+      service.removeFromWatch(open.getWatch(), this);
+    }
     openByProducer.clear();
   }
 

@@ -14,6 +14,7 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.coordinator.WireProducer.Protocol;
 import io.seglog.simulation.register.RegisterCluster;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,8 +25,8 @@ import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an open transaction costs, how it is described, and what may end it. */
 final class OpenTransactionTest {
@@ -112,9 +113,6 @@ final class OpenTransactionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a range's current leader lists its transactions",
-      withExceptions = AssertionError.class)
   void listsOpenTransactionOrFailsRightAfterRestartOfItsLeader() {
     var probe = new RangeProbe(cluster, TOPIC, Map.of("segment.ms", "1000"));
     assertThat(startProducers(1).getFirst().sendValue(TOPIC, "open")).isEqualTo(NONE);
@@ -130,6 +128,90 @@ final class OpenTransactionTest {
             (ListTransactionsResponseData)
                 cluster.callOnce(broker, new ListTransactionsRequestData(), 0))
         .anyMatch(response -> response.errorCode() != 0 || !response.transactionStates().isEmpty());
+  }
+
+  /** The client asks the brokers of one broker's Metadata, at different times. */
+  @ParameterizedTest(name = "fault={0}, segmentMillis={1}")
+  @CsvSource({
+    "move, 600000",
+    "kill, 600000",
+    "kill, 1000",
+    "restart, 600000",
+    "restart, 1000",
+    "partition, 600000"
+  })
+  void listsOpenTransactionOrFailsWhileItsRangeChangesLeaders(String fault, String segmentMillis) {
+    var probe = new RangeProbe(cluster, TOPIC, Map.of("segment.ms", segmentMillis));
+    assertThat(startProducers(1).getFirst().sendValue(TOPIC, "open")).isEqualTo(NONE);
+    cluster.shards.runSeconds(10);
+    SimulatedBroker leader = probe.getLeader();
+    List<SimulatedBroker> askedBrokers = new ArrayList<>(cluster.shards.cluster.getBrokers());
+    var responses = new ArrayList<ListTransactionsResponseData>();
+
+    // The client's Metadata lacks a failed leader, also after its restart.
+    askedBrokers.remove(leader);
+    switch (fault) {
+      case "move" -> {
+        askedBrokers.forEach(broker -> responses.add(listTransactions(broker)));
+        probe.sealSegment(/* moves= */ true);
+        responses.add(listTransactions(leader));
+        assertThat(responses).flatMap(ListTransactionsResponseData::transactionStates).hasSize(1);
+        return;
+      }
+      case "partition" ->
+          cluster
+              .simulator
+              .getNetwork()
+              .partitionHosts(
+                  List.of(leader.getMachine().getHostName()),
+                  askedBrokers.stream().map(broker -> broker.getMachine().getHostName()).toList());
+      default -> leader.getMachine().killProcess();
+    }
+    if (fault.equals("restart")) {
+      leader.startIfStopped();
+    }
+
+    for (int round = 0; round < 50; round++) {
+      responses.clear();
+      askedBrokers.forEach(broker -> responses.add(listTransactions(broker)));
+      assertThat(responses)
+          .anyMatch(
+              response -> response.errorCode() != 0 || !response.transactionStates().isEmpty());
+      cluster.simulator.runFor(Duration.ofMillis(200));
+    }
+    assertThat(responses).allMatch(response -> response.errorCode() == 0);
+    assertThat(responses).flatMap(ListTransactionsResponseData::transactionStates).hasSize(1);
+  }
+
+  @Test
+  void listsTransactionOnceSoonAfterRestartOfLowestBroker() {
+    cluster.createTopic(TOPIC);
+    WireProducer producer = startProducers(1).getFirst();
+    assertThat(producer.sendValue(TOPIC, "open")).isEqualTo(NONE);
+    List<SimulatedBroker> brokers = cluster.shards.cluster.getBrokers();
+
+    brokers.getFirst().getMachine().killProcess();
+    brokers.getFirst().startIfStopped();
+    cluster.shards.runSeconds(20);
+
+    assertThat(brokers).flatMap(broker -> listTransactions(broker).transactionStates()).hasSize(1);
+  }
+
+  @Test
+  void formerLeaderForgetsTransactionAfterItsEnd() {
+    var probe = new RangeProbe(cluster, TOPIC, Map.of());
+    WireProducer producer = startProducers(1).getFirst();
+    assertThat(producer.sendValue(TOPIC, "open")).isEqualTo(NONE);
+    probe.sealSegment(/* moves= */ true);
+    cluster.shards.runSeconds(2);
+
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+
+    assertThat(cluster.shards.cluster.getBrokers())
+        .flatMap(broker -> listTransactions(broker).transactionStates())
+        .isEmpty();
+    cluster.shards.runSeconds(11);
+    assertThat(sumMetric("replication_open_transaction_bytes")).isZero();
   }
 
   @Test
@@ -152,6 +234,11 @@ final class OpenTransactionTest {
         .isEqualTo(TransactionOutcome.TRANSACTION_ABORTED);
     assertThat(probe.findEndOffset(Isolation.READ_COMMITTED)).isEqualTo(2);
     assertThat(cluster.fetchOffset("input", /* requiresStable= */ true)).contains(-1L);
+  }
+
+  private ListTransactionsResponseData listTransactions(SimulatedBroker broker) {
+    return (ListTransactionsResponseData)
+        cluster.callOnce(broker, new ListTransactionsRequestData(), 0);
   }
 
   private List<WireProducer> startProducers(int count) {

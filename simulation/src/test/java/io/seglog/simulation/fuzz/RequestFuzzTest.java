@@ -40,7 +40,6 @@ import io.seglog.protocol.message.ScanProducersRequest;
 import io.seglog.protocol.message.ShardInventoryRequest;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.SurveyShardRequest;
-import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -81,7 +80,7 @@ class RequestFuzzTest extends FuzzTestBase {
               MessageType.ANNOUNCE_TRANSACTIONAL_ID, TransactionalIdNotice.getDefaultInstance()),
           Map.entry(
               MessageType.LIST_LOCAL_TRANSACTIONS, ListTransactionsRequest.getDefaultInstance()),
-          Map.entry(MessageType.LIST_PARTICIPANT_HINTS, TransactionKey.getDefaultInstance()),
+          Map.entry(MessageType.PING_TRANSACTION_LISTER, Empty.getDefaultInstance()),
           Map.entry(MessageType.RESUME_LINK, ResumeLinkRequest.getDefaultInstance()),
           Map.entry(MessageType.COMPARE_SEGMENTS, CompareSegmentsRequest.getDefaultInstance()),
           Map.entry(MessageType.ANNOUNCE_RETRIED_SEND, RetriedSend.getDefaultInstance()),

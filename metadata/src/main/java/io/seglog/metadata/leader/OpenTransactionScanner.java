@@ -1,0 +1,82 @@
+package io.seglog.metadata.leader;
+
+import io.seglog.metadata.state.Range;
+import io.seglog.metadata.state.Topic;
+import io.seglog.metadata.state.TopicTable;
+import io.seglog.protocol.Result;
+import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.RangeProducer;
+import io.seglog.protocol.message.RangeTransaction;
+import io.seglog.protocol.message.ShardTransactions;
+import io.seglog.protocol.message.TransactionEntry;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.loop.SlicedIteration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Lists the open transactions in a shard's seals, and the leaders that know the others. */
+final class OpenTransactionScanner {
+  /** Keeps a listing far below the size limit of a frame. */
+  private static final int MAX_LISTED_COUNT = 20_000;
+
+  private final ShardTransactions.Builder listing = ShardTransactions.newBuilder();
+  private final Set<Long> leaderIncarnations = new HashSet<>();
+  private int entryCount;
+
+  private OpenTransactionScanner() {}
+
+  /** Reads each topic at some time between this call and {@code callback}. */
+  static void scanShard(
+      EventLoop eventLoop, TopicTable topics, Consumer<Result<ShardTransactions>> callback) {
+    var scanner = new OpenTransactionScanner();
+    SlicedIteration.visitItems(
+        eventLoop,
+        List.copyOf(topics.listTopics()).iterator(),
+        scanner::addTopic,
+        () ->
+            callback.accept(
+                scanner.entryCount <= MAX_LISTED_COUNT
+                    ? Result.ofValue(scanner.listing.build())
+                    : Result.ofFailure(
+                        ErrorCode.INVALID_REQUEST,
+                        "a listing is limited to " + MAX_LISTED_COUNT + " producers per shard")));
+  }
+
+  /** Returns the work units that the topic took. */
+  private int addTopic(Topic topic) {
+    for (int index = 0; index < topic.getRangeCount() && !topic.isDeleting(); index++) {
+      Range range = topic.getRange(index);
+      if (!range.isIdle() && leaderIncarnations.add(range.getLeaderIncarnation())) {
+        listing.addLeaders(range.findActiveSegment().orElseThrow().getReplicas(0));
+      }
+      for (TransactionEntry entry : range.listOpenTransactions()) {
+        if (++entryCount <= MAX_LISTED_COUNT) {
+          listing.addProducers(describeEntry(topic, index, entry));
+        }
+      }
+    }
+    return topic.getRangeCount();
+  }
+
+  private static RangeProducer.Builder describeEntry(
+      Topic topic, int rangeIndex, TransactionEntry entry) {
+    Range range = topic.getRange(rangeIndex);
+    return RangeProducer.newBuilder()
+        .setRange(topic.getId().getRangeId(rangeIndex).toKey())
+        .setTopicName(topic.getName())
+        .setLeaderId(range.getLeaderId())
+        .setMayBeOutdated(!range.isIdle())
+        .setProducerId(entry.getProducerId())
+        .setProducerEpoch(entry.getProducerEpoch())
+        .setLastSequence(-1)
+        .setLastTimestampMillis(-1)
+        .setOpenTransaction(
+            RangeTransaction.newBuilder()
+                .setNumber(entry.getNumber())
+                .setFirstOffset(entry.getFirstOffset())
+                .setAgeMillis(TimeUnit.SECONDS.toMillis(entry.getAgeSeconds())));
+  }
+}
