@@ -18,6 +18,9 @@ public interface Host {
   /** Returns the CPU time of all threads of the process, or 0 if it is unknown. */
   long getCpuNanos();
 
+  /** Returns the time that the JVM has spent compiling, or 0 if it is unknown. */
+  long getCompilationNanos();
+
   /** Stops the process at once, as after an exception on one of its threads. */
   void failProcess(Throwable cause);
 }

@@ -8,6 +8,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.Host;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.metrics.Metrics;
+import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.security.SecureRandom;
@@ -107,6 +108,14 @@ public final class SystemHost implements Host, AutoCloseable {
   @Override
   public long getCpuNanos() {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
+  }
+
+  @Override
+  public long getCompilationNanos() {
+    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
+    return compiler != null && compiler.isCompilationTimeMonitoringSupported()
+        ? Duration.ofMillis(compiler.getTotalCompilationTime()).toNanos()
+        : 0;
   }
 
   @Override

@@ -37,11 +37,14 @@ public final class DegradationDetector {
   /** A link must be this much slower than before the last measurements to start one at once. */
   private static final double LINK_DELAY_GROWTH = 1.5;
 
-  /** Balancing gets this many measurements to relieve a leader that is slow from its own load. */
+  /** A broker that is slow from its own load gets this many measurements to finish or shed it. */
   private static final int BUSY_LEADER_SLOW_COUNT = 10;
 
   private static final int BUSY_LEADER_FACTOR = 2;
   private static final long MIN_BUSY_BYTES_PER_SECOND = 1 << 20;
+
+  /** A JVM that compiles for this share of the time still runs much of its work uncompiled. */
+  private static final double MIN_WARM_UP_COMPILATION_SHARE = 0.05;
 
   /** Of a broker and its peers, at most one in this many is degraded. */
   private static final int DEGRADED_SHARE_DIVISOR = 3;
@@ -60,6 +63,8 @@ public final class DegradationDetector {
   private boolean measuring;
   private long lastEndNanos;
   private int consecutiveSlowCount;
+  private long seriesStartNanos;
+  private long seriesStartCompilationNanos;
 
   /** Whether a timer has been late since the last series of measurements started. */
   private boolean hasPaused;
@@ -164,6 +169,8 @@ public final class DegradationDetector {
   private void startSeries() {
     measuring = true;
     consecutiveSlowCount = 0;
+    seriesStartNanos = clock.getNanoTime();
+    seriesStartCompilationNanos = broker.context().host().getCompilationNanos();
     toleratedLinkDelayNanos = (toleratedLinkDelayNanos + linkDelayNanos) / 2;
     linkDelayNanos = 0;
     hasPaused = false;
@@ -195,13 +202,14 @@ public final class DegradationDetector {
     Degradation current = state.getDegradation();
     if (panel.hasMajority(ObserverHistory::isSlow)) {
       if (current != null || mayBecomeDegraded()) {
-        state.setDegradation(panel.describeDegradation());
+        Degradation evidence = panel.describeDegradation();
+        state.setDegradation(evidence, hasPaused || DegradationReport.isDelayInWritePath(evidence));
         if (current == null) {
           degradationCount.increment();
           broker.getEventLoop().schedule(HANDOVER_NANOS, this::disconnectProducers);
           LOG.warn(
               "This broker is degraded, and hands over its load: {}",
-              DegradationReport.formatEvidence(panel.describeDegradation()));
+              DegradationReport.formatEvidence(evidence));
         }
       }
     } else if (current != null && panel.hasMajority(ObserverHistory::isNormal)) {
@@ -227,9 +235,18 @@ public final class DegradationDetector {
   }
 
   private boolean mayBecomeDegraded() {
+    boolean isOwnWork =
+        !panel.hasMajority(history -> history.isSlow() && !history.isDelayedByOwnWork());
     return !state.isSuppressed()
         && canPeersTakeLoad()
-        && (consecutiveSlowCount >= BUSY_LEADER_SLOW_COUNT || !isBusyLeader());
+        && !(isOwnWork && isWarmingUp())
+        && (consecutiveSlowCount >= BUSY_LEADER_SLOW_COUNT || !(isOwnWork || isBusyLeader()));
+  }
+
+  /** Only load warms a JVM up, so a handover would leave it as slow at its return. */
+  private boolean isWarmingUp() {
+    return (double) (broker.context().host().getCompilationNanos() - seriesStartCompilationNanos)
+        >= MIN_WARM_UP_COMPILATION_SHARE * (double) (clock.getNanoTime() - seriesStartNanos);
   }
 
   private boolean isBusyLeader() {

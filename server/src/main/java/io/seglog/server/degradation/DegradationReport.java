@@ -13,7 +13,7 @@ public final class DegradationReport {
     String suspectedPart;
     if (member.load().getUnconnectable()) {
       suspectedPart = "certificate, firewall and log";
-    } else if (2 * degradation.getWriteWaitMillis() > degradation.getDelayMillis()) {
+    } else if (isDelayInWritePath(degradation)) {
       suspectedPart = "disk and CPU";
     } else {
       suspectedPart = "network and CPU";
@@ -26,6 +26,11 @@ public final class DegradationReport {
             "check its %s; it takes load again by itself, or after a restart"
                 .formatted(suspectedPart))
         .build();
+  }
+
+  /** Returns whether the probes mostly waited for the broker's data loops and disk. */
+  static boolean isDelayInWritePath(Degradation degradation) {
+    return 2 * degradation.getWriteWaitMillis() > degradation.getDelayMillis();
   }
 
   static String formatEvidence(Degradation degradation) {

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Whether the local broker is degraded, and for how long at least. A broker without load can look
- * healthy, as behind a narrow link, so each repetition doubles that time.
+ * healthy, as behind a narrow link, so each repetition doubles that time. Pauses and a slow disk
+ * also show without load, so their first verdict ends with its evidence.
  */
 final class DegradedState {
   private static final long MIN_HOLD_NANOS = TimeUnit.SECONDS.toNanos(60);
@@ -41,11 +42,11 @@ final class DegradedState {
   }
 
   /** Starts the state, or updates its evidence. */
-  void setDegradation(Degradation evidence) {
+  void setDegradation(Degradation evidence, boolean showsWithoutLoad) {
     if (degradation == null) {
       boolean isRepeated = clock.getNanoTime() - holdEndNanos < MAX_HOLD_NANOS;
       holdNanos = isRepeated ? Math.min(2 * holdNanos, MAX_HOLD_NANOS) : MIN_HOLD_NANOS;
-      holdEndNanos = clock.getNanoTime() + holdNanos;
+      holdEndNanos = clock.getNanoTime() + (showsWithoutLoad && !isRepeated ? 0 : holdNanos);
     }
     degradation = evidence;
   }

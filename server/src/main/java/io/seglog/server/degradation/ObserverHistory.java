@@ -25,6 +25,9 @@ final class ObserverHistory {
   /** A permanently longer route becomes the distance at this rate per measurement. */
   private static final long DISTANCE_DRIFT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
+  /** A busy loop that runs for less than this share of the time lacks CPU time. */
+  private static final double MIN_OWN_WORK_CPU_SHARE = 0.1;
+
   /**
    * One measurement. Delays exclude the network distance, and {@code referenceNanos} is the longer
    * one of the reference broker and the observer.
@@ -34,7 +37,8 @@ final class ObserverHistory {
       long writeWaitNanos,
       long referenceNanos,
       long observerNanos,
-      boolean unconnectable) {
+      boolean unconnectable,
+      boolean delayedByOwnWork) {
     boolean isSlow() {
       return exceedsReference(delayNanos, referenceNanos);
     }
@@ -72,7 +76,20 @@ final class ObserverHistory {
             reference.getDelayNanos() - reference.getDistanceNanos(),
             measurement.getObserver().getDelayNanos()),
         measurement.getObserver().getDelayNanos(),
-        subject.getUnconnectable());
+        subject.getUnconnectable(),
+        isDelayedByOwnWork(subject, reference)
+            || isDelayedByOwnWork(subject, measurement.getObserver()));
+  }
+
+  /**
+   * Returns whether the subject's loop had at most half the idle time of the reference's, although
+   * it got as much CPU time. A paused loop is not busy, a starved one gets less CPU time, and a
+   * slow disk or link leaves a loop idle.
+   */
+  private static boolean isDelayedByOwnWork(ProbeSummary subject, ProbeSummary reference) {
+    return 2 * (1 - subject.getLoopBusyShare()) <= 1 - reference.getLoopBusyShare()
+        && subject.getLoopCpuShare()
+            >= Math.max(MIN_OWN_WORK_CPU_SHARE, reference.getLoopCpuShare());
   }
 
   void addSample(Sample sample) {
@@ -107,6 +124,11 @@ final class ObserverHistory {
    */
   boolean isSlow() {
     return isFull() && exceedsReference(findBestSample().delayNanos(), getMaxReferenceNanos());
+  }
+
+  /** The verdict rests on the best sample, so one that shows no fault suffices. */
+  boolean isDelayedByOwnWork() {
+    return samples.stream().anyMatch(Sample::delayedByOwnWork);
   }
 
   boolean isNormal() {

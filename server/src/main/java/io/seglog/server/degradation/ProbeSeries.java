@@ -29,6 +29,8 @@ final class ProbeSeries {
   private double totalWeight;
   private double weightedDelayNanos;
   private double weightedWaitNanos;
+  private double weightedCpuShare;
+  private double weightedBusyShare;
   private long distanceNanos = TIMEOUT_NANOS;
 
   ProbeSeries(
@@ -47,11 +49,9 @@ final class ProbeSeries {
       if (result.isSuccess()) {
         long networkNanos = Math.max(0, nowNanos - startNanos - result.getValue().getWaitNanos());
         distanceNanos = Math.min(distanceNanos, networkNanos);
-        addSample(
-            networkNanos,
-            Math.max(result.getValue().getWaitNanos(), result.getValue().getSyncNanos()));
+        addSample(networkNanos, result.getValue());
       } else {
-        addSample(TIMEOUT_NANOS, /* waitNanos= */ 0);
+        addSample(TIMEOUT_NANOS, ProbeWritePathResponse.getDefaultInstance());
       }
       if (result.isSuccess() && endNanos - nowNanos > INTERVAL_NANOS) {
         environment.eventLoop().schedule(INTERVAL_NANOS, this::sendProbe);
@@ -61,11 +61,14 @@ final class ProbeSeries {
     });
   }
 
-  private void addSample(long networkNanos, long waitNanos) {
+  private void addSample(long networkNanos, ProbeWritePathResponse response) {
+    long waitNanos = Math.max(response.getWaitNanos(), response.getSyncNanos());
     double delayNanos = (double) Math.max(1, networkNanos + waitNanos);
     totalWeight += delayNanos;
     weightedDelayNanos += delayNanos * delayNanos;
     weightedWaitNanos += delayNanos * (double) waitNanos;
+    weightedCpuShare += delayNanos * response.getLoopCpuShare();
+    weightedBusyShare += delayNanos * response.getLoopBusyShare();
   }
 
   private void finishSeries() {
@@ -73,6 +76,8 @@ final class ProbeSeries {
         ProbeSummary.newBuilder()
             .setDelayNanos((long) (weightedDelayNanos / totalWeight))
             .setWriteWaitNanos((long) (weightedWaitNanos / totalWeight))
+            .setLoopCpuShare(weightedCpuShare / totalWeight)
+            .setLoopBusyShare(weightedBusyShare / totalWeight)
             .setDistanceNanos(distanceNanos == TIMEOUT_NANOS ? 0 : distanceNanos)
             .build());
   }

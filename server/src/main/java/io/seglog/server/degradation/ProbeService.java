@@ -10,6 +10,7 @@ import io.seglog.protocol.message.MeasureBrokersResponse;
 import io.seglog.protocol.message.ProbeSummary;
 import io.seglog.protocol.message.ProbeWritePathResponse;
 import io.seglog.runtime.Clock;
+import io.seglog.runtime.LoopLoad;
 import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -52,17 +53,27 @@ final class ProbeService {
     loopIndex = (loopIndex + 1) % broker.dataLoops().size();
     DataLoop loop = broker.dataLoops().get(loopIndex);
     long startNanos = clock.getNanoTime();
-    Consumer<Result<Empty>> completion =
+    Consumer<LoopLoad> completion =
         broker
             .getEventLoop()
-            .bindCallback(_ ->
-                callback.accept(
-                    Result.ofValue(
-                        ProbeWritePathResponse.newBuilder()
-                            .setWaitNanos(clock.getNanoTime() - startNanos)
-                            .setSyncNanos(syncNanos.getAsLong())
-                            .build())));
-    loop.getEventLoop().execute(() -> awaitDurability(loop.context().store(), completion));
+            .bindCallback(
+                load -> callback.accept(Result.ofValue(createResponse(startNanos, load))));
+    loop.getEventLoop()
+        .execute(() -> {
+          LoopLoad load = loop.getEventLoop().getLoad();
+          awaitDurability(loop.context().store(), _ -> completion.accept(load));
+        });
+  }
+
+  private ProbeWritePathResponse createResponse(long startNanos, LoopLoad dataLoad) {
+    LoopLoad controlLoad = broker.getEventLoop().getLoad();
+    LoopLoad load = controlLoad.getBusyShare() > dataLoad.getBusyShare() ? controlLoad : dataLoad;
+    return ProbeWritePathResponse.newBuilder()
+        .setWaitNanos(clock.getNanoTime() - startNanos)
+        .setSyncNanos(syncNanos.getAsLong())
+        .setLoopCpuShare(load.cpuShare())
+        .setLoopBusyShare(load.getBusyShare())
+        .build();
   }
 
   /** A hung store is reported as such, and would retain each waiting probe. */

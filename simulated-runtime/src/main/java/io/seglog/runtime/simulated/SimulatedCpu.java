@@ -1,5 +1,7 @@
 package io.seglog.runtime.simulated;
 
+import java.time.Duration;
+
 /**
  * The processors of one machine, which its running threads share equally. Until {@link
  * #setCoreCount} is called, work takes no virtual time.
@@ -22,6 +24,8 @@ public final class SimulatedCpu {
   private double coreCount = Double.POSITIVE_INFINITY;
   private int runningThreadCount;
   private long usedNanos;
+  private int slowdownFactor = 1;
+  private long warmUpEndNanos;
 
   SimulatedCpu(Simulator simulator) {
     this.simulator = simulator;
@@ -38,6 +42,29 @@ public final class SimulatedCpu {
   /** Returns the CPU time that the machine's processes have used while it had a limit. */
   public long getUsedNanos() {
     return usedNanos;
+  }
+
+  /** Multiplies the CPU time of all work by {@code factor}, as on a throttled processor. */
+  public void setSlowdownFactor(int factor) {
+    slowdownFactor = factor;
+    warmUpEndNanos = 0;
+  }
+
+  /**
+   * Models a cold JVM: work costs {@code factor} times as much, and the JVM reports compilation,
+   * until the machine has used {@code cpuTime} in total.
+   */
+  public void startWarmUp(int factor, Duration cpuTime) {
+    slowdownFactor = factor;
+    warmUpEndNanos = cpuTime.toNanos();
+  }
+
+  long getCompilationNanos() {
+    return Math.min(usedNanos, warmUpEndNanos);
+  }
+
+  long scaleWork(long cpuNanos) {
+    return warmUpEndNanos > 0 && usedNanos >= warmUpEndNanos ? cpuNanos : slowdownFactor * cpuNanos;
   }
 
   boolean isLimited() {

@@ -58,6 +58,11 @@ public final class SimulatedProcess implements Host {
   }
 
   @Override
+  public long getCompilationNanos() {
+    return machine.getCpu().getCompilationNanos();
+  }
+
+  @Override
   public void failProcess(Throwable cause) {
     if (alive) {
       machine.killProcess();

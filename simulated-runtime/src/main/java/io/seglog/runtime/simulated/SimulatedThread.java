@@ -62,7 +62,7 @@ abstract class SimulatedThread implements Executor {
 
   final void chargeCpu(long nanos) {
     if (cpu.isLimited()) {
-      unservedNanos += nanos;
+      unservedNanos += cpu.scaleWork(nanos);
     }
   }
 

@@ -34,6 +34,8 @@ class GrayFailureTest {
   private static final int RANGE_COUNT = 36;
   private static final int RECORDS_PER_SECOND = 200;
   private static final int VALUE_BYTES = 2000;
+  private static final int COLD_SLOWDOWN_FACTOR = 25;
+  private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(60);
 
   enum Fault {
     DISK(broker -> setDiskLatency(broker, Duration.ofMillis(80))),
@@ -184,6 +186,61 @@ class GrayFailureTest {
     assertThat(workload.listDegradedIds()).containsExactly(leader.getId());
     assertThat(ClusterFixture.getMetric(leader, "degradation_measurements") - initialCount)
         .isBetween(10L, 12L);
+  }
+
+  @Test
+  void keepsLoadOnNewBrokerThatIsSlowFromUncompiledCode() {
+    var workload = new Workload(6);
+    SimulatedBroker newBroker = workload.fixture.cluster.addBroker();
+    newBroker.getMachine().getCpu().setCoreCount(1);
+    newBroker.getMachine().getCpu().startWarmUp(COLD_SLOWDOWN_FACTOR, WARM_UP_CPU_TIME);
+    workload.runLoad(25);
+    long initialBytes = ClusterFixture.getMetric(newBroker, "appended_bytes");
+    workload.runLoad(5);
+
+    assertThat(ClusterFixture.getMetric(newBroker, "degradation_measurements")).isGreaterThan(3);
+    assertThat(workload.fixture.sumCounter("degradations")).isZero();
+    assertThat(ClusterFixture.getMetric(newBroker, "appended_bytes") - initialBytes)
+        .isGreaterThan(5L * RECORDS_PER_SECOND * VALUE_BYTES / 7 / 3);
+    assertThat(workload.fixture.appendFailures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "CPU", "PACKET_LOSS"})
+  void degradesNewBrokerWithFaultWhileItCompiles(Fault fault) {
+    var workload = new Workload(6);
+    SimulatedBroker newBroker = workload.fixture.cluster.addBroker();
+    newBroker.getMachine().getCpu().setCoreCount(1);
+    newBroker.getMachine().getCpu().startWarmUp(2, WARM_UP_CPU_TIME);
+    fault.injection.accept(newBroker);
+    workload.runLoad(25);
+
+    assertThat(workload.listDegradedIds()).containsExactly(newBroker.getId());
+  }
+
+  @Test
+  void degradesBrokerWhoseOwnWorkStaysSlowWithoutCompilation() {
+    var workload = new Workload(6);
+    SimulatedBroker slowBroker = workload.findBusiestLeader();
+    slowBroker.getMachine().getCpu().setCoreCount(1);
+    slowBroker.getMachine().getCpu().setSlowdownFactor(40);
+    workload.runLoad(25);
+
+    assertThat(workload.listDegradedIds()).containsExactly(slowBroker.getId());
+  }
+
+  @Test
+  void endsFirstVerdictOnSlowDiskWithItsEvidence() {
+    var workload = new Workload(6);
+    SimulatedBroker slowBroker = workload.findBusiestLeader();
+    Fault.DISK.injection.accept(slowBroker);
+    workload.runLoad(10);
+    assertThat(workload.listDegradedIds()).containsExactly(slowBroker.getId());
+
+    setDiskLatency(slowBroker, Duration.ofMillis(1));
+    workload.runLoad(25);
+
+    assertThat(workload.listDegradedIds()).isEmpty();
   }
 
   /** Each can be the other's only reference, so the second verdict may wait for a screening. */
