@@ -100,6 +100,7 @@ public final class AppendScheduler {
   private final SharingDetector sharing;
   private final long maxWindowCost;
   private final CongestionDetector congestion = new CongestionDetector();
+  private final UnqueuedRateMeter unqueuedRate = new UnqueuedRateMeter();
   private final LabeledCounter pauseCounts;
   private final Map<String, Account> accountsByTenant = new HashMap<>();
   private final Set<Account> blockedAccounts = new LinkedHashSet<>();
@@ -222,12 +223,17 @@ public final class AppendScheduler {
       window.onTick(hasQueue);
     }
     boolean isCongested = sharing.onTick(congestion.addSample(isSlow), nowNanos);
+    unqueuedRate.onTick(isSlow || isCongested || window != null, sharing.getReport());
     if (window == null) {
       if (isCongested && sharing.isShared()) {
         pauseCounts.removeIdleSeries();
         window =
             new WindowController(
-                clock, sharing.getThroughput(), sharing.getSharedTarget(), maxWindowCost);
+                clock,
+                sharing.getThroughput(),
+                sharing.getSharedTarget(),
+                unqueuedRate.getCostPerNano(),
+                maxWindowCost);
         lastWaitNanos = nowNanos;
       }
     } else if (!sharing.isShared() || nowNanos - lastWaitNanos > IDLE_TIMEOUT_NANOS) {

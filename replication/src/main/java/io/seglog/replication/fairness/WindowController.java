@@ -42,9 +42,13 @@ final class WindowController {
   /** A queue is standing once it has not been empty for this long. */
   private static final long MIN_STANDING_NANOS = MILLISECONDS.toNanos(300);
 
+  /** The window admits this multiple of the rate before the limits, which drains a backlog. */
+  private static final double DRAIN_RATE_FACTOR = 2;
+
   private final Clock clock;
   private final ThroughputMeter throughput;
   private final SharedTarget sharedTarget;
+  private final double unqueuedCostPerNano;
   private final long maxWindowCost;
   private final LatencyTarget target = new LatencyTarget();
   private long windowCost = MIN_WINDOW_COST;
@@ -67,10 +71,15 @@ final class WindowController {
   private int queueBalance;
 
   WindowController(
-      Clock clock, ThroughputMeter throughput, SharedTarget sharedTarget, long maxWindowCost) {
+      Clock clock,
+      ThroughputMeter throughput,
+      SharedTarget sharedTarget,
+      double unqueuedCostPerNano,
+      long maxWindowCost) {
     this.clock = clock;
     this.throughput = throughput;
     this.sharedTarget = sharedTarget;
+    this.unqueuedCostPerNano = unqueuedCostPerNano;
     this.maxWindowCost = Math.max(MIN_WINDOW_COST, maxWindowCost);
     intervalStartNanos = clock.getNanoTime();
     intervalStartBytes = throughput.getTotalBytes();
@@ -154,8 +163,10 @@ final class WindowController {
     }
     // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
     long minCost = interval.rate() < throughput.getMinCapacity() ? windowCost : MIN_WINDOW_COST;
-    windowCost =
-        Math.clamp((long) ((double) windowCost * factor) + ADDED_COST, minCost, maxWindowCost);
+    // The probes cannot show capacity that the limits have never let anyone use.
+    double drainCost = DRAIN_RATE_FACTOR * unqueuedCostPerNano * (double) getTargetNanos();
+    double cost = Math.max((double) windowCost * factor + ADDED_COST, drainCost);
+    windowCost = Math.clamp((long) cost, minCost, maxWindowCost);
     queueBalance += isStanding && (hasWaitedInInterval || isSlow) ? 1 : -1;
   }
 
@@ -176,14 +187,19 @@ final class WindowController {
     }
     probing = false;
     Measurement probe = interval.combineWith(previous);
-    int periodDivisor = target.hasProbe() ? 1 : FIRST_PERIOD_DIVISOR;
+    boolean isFirstProbe = !target.hasProbe();
     target.addProbe(probe);
+    if (isFirstProbe) {
+      // The latency grows at most in proportion to the window.
+      long cost = MIN_WINDOW_COST * getTargetNanos() / probe.latencyNanos();
+      windowCost = Math.clamp(cost, MIN_WINDOW_COST, maxWindowCost);
+    }
     long probeMillis = NANOSECONDS.toMillis(2 * computeIntervalNanos(probe.latencyNanos()));
     periodMillis = MIN_PROBE_PERIOD_MILLIS;
     while (periodMillis < MIN_PERIOD_PER_PROBE * probeMillis) {
       periodMillis *= 2;
     }
-    periodMillis /= periodDivisor;
+    periodMillis /= isFirstProbe ? FIRST_PERIOD_DIVISOR : 1;
     periodIndex = getPeriodIndex();
   }
 

@@ -59,12 +59,15 @@ final class AppendLatencyProbe {
   }
 
   /**
-   * Returns the last sample if it is recent, or the age of an abandoned append that is pending. A
-   * standing queue delays each append, so the highest sample would be no evidence of one.
+   * Returns the last sample unless the loop has been idle since, or the age of an abandoned append
+   * that is pending. A standing queue delays each append, so the highest sample would be no
+   * evidence of one.
    */
   long getLastLatencyNanos() {
     onProgress();
-    long recentNanos = clock.getNanoTime() - lastEndNanos > WINDOW_NANOS ? 0 : lastLatencyNanos;
+    // Behind a queue that is longer than the window, the next sample comes later than the window.
+    long idleEndNanos = timedAppend == null ? clock.getNanoTime() : startNanos;
+    long recentNanos = idleEndNanos - lastEndNanos > WINDOW_NANOS ? 0 : lastLatencyNanos;
     if (!isPending(overdueAppend)) {
       overdueAppend = null;
       return recentNanos;

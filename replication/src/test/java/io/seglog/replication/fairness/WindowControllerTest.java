@@ -16,7 +16,7 @@ final class WindowControllerTest {
   private final ThroughputMeter throughput = new ThroughputMeter();
   private final SharedTarget sharedTarget = new SharedTarget();
   private final WindowController controller =
-      new WindowController(clock, throughput, sharedTarget, MAX_WINDOW_COST);
+      new WindowController(clock, throughput, sharedTarget, 0, MAX_WINDOW_COST);
 
   @Test
   void shrinksWindowOnlyWhileBrokerIsNearItsPeakRate() {

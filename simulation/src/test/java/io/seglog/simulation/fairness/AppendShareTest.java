@@ -193,6 +193,22 @@ class AppendShareTest {
     assertThat(cluster.takeFloodBytes().get(floodTopic)).isGreaterThan(DISK_BYTES_PER_SECOND / 2);
   }
 
+  /** All batches commit together, once in more than a tick, so some ticks see no commit. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 13, 14, 15, 16, 17, 18})
+  void limitsFloodWhoseBatchesCommitLessOftenThanTicks(int batchCount) {
+    limitDisks();
+    String lightTopic = cluster.createTopicOn("light.", 2);
+    String floodTopic = cluster.createTopicOn("flood.", 0);
+    for (int index = 0; index < batchCount; index++) {
+      cluster.startFlood(floodTopic, 1, 256 << 10, 1);
+    }
+
+    var _ = cluster.measureLatency(lightTopic, 1);
+
+    assertThat(cluster.sumPauses()).containsKey("flood.");
+  }
+
   @Test
   void neverLimitsWhenDisabled() {
     cluster = new SharedCluster(1, /* sharesAppends= */ false);
