@@ -28,10 +28,12 @@ public final class Leader {
   private final Map<MemberId, Replicator> replicatorsByMember = new LinkedHashMap<>();
   private final ReplyWatermark ownDurableIndexes = new ReplyWatermark();
   private final ReplyWatermark ownReadRounds = new ReplyWatermark();
+  private final ReadQuorum readQuorum;
   private long elapsedTicks;
   private long startedReadRound;
   private long confirmedReadRound;
   private boolean readRoundRequested;
+  private boolean readRoundPartial;
   private @Nullable MemberId transferTarget;
   private long transferDeadlineTicks;
   private boolean timeoutNowSent;
@@ -39,6 +41,7 @@ public final class Leader {
   Leader(LocalMember local) {
     this.local = local;
     log = local.log;
+    readQuorum = new ReadQuorum(local);
     updateReplicators();
     firstIndexOfTerm = appendEntry(RaftEntry.newBuilder());
     if (local.getRecoveryState() != RecoveryState.RECOVERED) {
@@ -92,6 +95,19 @@ public final class Leader {
 
   public long getConfirmedReadRound() {
     return confirmedReadRound;
+  }
+
+  /** Returns whether a ReadIndex round is unconfirmed, and was sent only to a quorum. */
+  public boolean hasPartialReadRound() {
+    return readRoundPartial && confirmedReadRound < startedReadRound;
+  }
+
+  /** Sends a partial round to the other followers. Otherwise it waits for the next heartbeat. */
+  public void widenReadRound() {
+    if (hasPartialReadRound()) {
+      readRoundPartial = false;
+      replicatorsByMember.values().forEach(replicator -> replicator.requestRound(startedReadRound));
+    }
   }
 
   /** Refuses proposals, and makes the voter {@code target} campaign once it has every entry. */
@@ -181,6 +197,7 @@ public final class Leader {
 
   void onTick(boolean isHeartbeatTick) {
     elapsedTicks++;
+    readQuorum.onTick();
     replicatorsByMember.values().forEach(Replicator::onTick);
     if (isHeartbeatTick) {
       requestHeartbeats();
@@ -197,6 +214,9 @@ public final class Leader {
       return;
     }
     replicator.handleResponse(response);
+    if (response.getAppendResponse().getReadRound() == startedReadRound) {
+      readQuorum.recordReply(sender, response.getRecoveryState());
+    }
     if (transferTarget == null && replicator.claimRejoinEntry(reportedState)) {
       appendRejoin(sender, response.getIncarnation());
     }
@@ -219,7 +239,7 @@ public final class Leader {
     if (readRoundRequested && confirmedReadRound == startedReadRound) {
       readRoundRequested = false;
       startedReadRound++;
-      requestHeartbeats();
+      readRoundPartial = readQuorum.startRound(replicatorsByMember);
     }
     for (Replicator replicator : replicatorsByMember.values()) {
       replicator.sendPendingRequests(startedReadRound);

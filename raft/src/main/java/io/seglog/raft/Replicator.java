@@ -34,6 +34,9 @@ final class Replicator {
   /** The commit index at the follower's last rejection. */
   private long catchUpEndIndex;
 
+  /** The ReadIndex round of the last heartbeat. A later one would cost entries a second reply. */
+  private long sentReadRound;
+
   private long probeRound;
   private @Nullable RaftSnapshot snapshot;
 
@@ -94,6 +97,11 @@ final class Replicator {
     heartbeatDue = true;
   }
 
+  /** Requests a heartbeat, unless one with {@code readRound} was sent. */
+  void requestRound(long readRound) {
+    heartbeatDue |= sentReadRound < readRound;
+  }
+
   void handleResponse(RaftMessage message) {
     AppendEntriesResponse response = message.getAppendResponse();
     if (message.getIncarnation() != followerIncarnation) {
@@ -122,26 +130,28 @@ final class Replicator {
     return isDue;
   }
 
-  void sendPendingRequests(long readRound) {
+  void sendPendingRequests(long startedReadRound) {
+    if (heartbeatDue) {
+      sentReadRound = startedReadRound;
+    }
     if (dueChunk != null) {
       sendRequest(
           AppendEntriesRequest.newBuilder()
               .setPreviousPosition(dueChunk.getHeader().getLastPosition())
-              .setSnapshotChunk(dueChunk),
-          readRound);
+              .setSnapshotChunk(dueChunk));
       dueChunk = null;
     }
     if (!needsSnapshot() && sentIndex < log.getLastIndex()) {
       long windowBytes = computeWindowBytes();
       while (sentIndex < log.getLastIndex()
           && log.getSizeBytes(windowStartIndex, sentIndex) < windowBytes) {
-        sendNextEntries(Math.min(windowBytes, local.options.maxAppendBytes()), readRound);
+        sendNextEntries(Math.min(windowBytes, local.options.maxAppendBytes()));
       }
     }
     if (heartbeatDue) {
       // The follower rejects this position if an earlier request was lost.
       LogPosition previous = log.getPosition(Math.max(sentIndex, log.getBaseIndex()));
-      sendRequest(AppendEntriesRequest.newBuilder().setPreviousPosition(previous), readRound);
+      sendRequest(AppendEntriesRequest.newBuilder().setPreviousPosition(previous));
     }
   }
 
@@ -220,21 +230,20 @@ final class Replicator {
         maxBytes);
   }
 
-  private void sendNextEntries(long maxBytes, long readRound) {
+  private void sendNextEntries(long maxBytes) {
     long lastIndex = log.findBatchEndIndex(sentIndex, maxBytes);
     sendRequest(
         AppendEntriesRequest.newBuilder()
             .setPreviousPosition(log.getPosition(sentIndex))
-            .addAllEntries(log.listEntries(sentIndex, lastIndex)),
-        readRound);
+            .addAllEntries(log.listEntries(sentIndex, lastIndex)));
     sentIndex = lastIndex;
   }
 
-  private void sendRequest(AppendEntriesRequest.Builder request, long readRound) {
+  private void sendRequest(AppendEntriesRequest.Builder request) {
     heartbeatDue = false;
     request
         .setCommitIndex(local.getCommitIndex())
-        .setReadRound(readRound)
+        .setReadRound(sentReadRound)
         .setProbeRound(probeRound);
     local.sendMessage(followerId, RaftMessage.newBuilder().setAppendRequest(request));
   }

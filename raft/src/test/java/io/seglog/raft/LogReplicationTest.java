@@ -243,6 +243,38 @@ class LogReplicationTest {
     assertThat(leader.getConfirmedReadRound()).isEqualTo(secondRound);
   }
 
+  @Test
+  void sendsReadRoundsOnlyToQuorum() {
+    var group = new TestGroup("ABCDE");
+    Leader leader = group.getMember('A').getLeader();
+
+    for (int count = 0; count < 100; count++) {
+      long round = leader.requestReadRound();
+      group.exchangeMessages("ABCDE");
+      assertThat(leader.getConfirmedReadRound()).isEqualTo(round);
+    }
+
+    assertThat(group.messageHistory).hasSizeLessThanOrEqualTo(101 * 4);
+  }
+
+  @Test
+  void widenedReadRoundReplacesSilentFollowers() {
+    var group = new TestGroup("ABCDE");
+    Leader leader = group.getMember('A').getLeader();
+    leader.requestReadRound();
+    group.exchangeMessages("ABC");
+    long firstRound = leader.requestReadRound();
+    group.exchangeMessages("ADE");
+    assertThat(leader.getConfirmedReadRound()).isLessThan(firstRound);
+
+    leader.widenReadRound();
+    group.exchangeMessages("ADE");
+    long secondRound = leader.requestReadRound();
+    group.exchangeMessages("ADE");
+
+    assertThat(leader.getConfirmedReadRound()).isEqualTo(secondRound);
+  }
+
   private static TestGroup createGroupWithConflictingSuffixOnA() {
     var group = new TestGroup("ABC", TestGroup.SMALL_LOG_OPTIONS, 1);
     IntStream.range(0, 200).forEach(_ -> group.replicateCommand('A', "A", "conflicting"));

@@ -26,12 +26,14 @@ import io.seglog.raft.RaftEvent;
 import io.seglog.raft.RaftNode;
 import io.seglog.raft.RaftSnapshot;
 import io.seglog.raft.StoredState;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -46,6 +48,10 @@ import org.slf4j.LoggerFactory;
  */
 final class ShardReplica<R> implements ShardGroup<R> {
   private static final int OVERLOAD_RETRY_DELAY_MILLIS = 20;
+
+  /** A ReadIndex round that its quorum has not confirmed in this time goes to all followers. */
+  private static final long PARTIAL_ROUND_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
+
   private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
 
   private final int shardId;
@@ -65,6 +71,8 @@ final class ShardReplica<R> implements ShardGroup<R> {
   private @Nullable RetainedChild retainedChild;
   private @Nullable String stopReason;
   private long publishedRevision;
+  private @Nullable Cancellable partialRoundTimer;
+  private long confirmedReadRound;
 
   private ShardReplica(
       int shardId,
@@ -243,11 +251,35 @@ final class ShardReplica<R> implements ShardGroup<R> {
     publishShardInfo();
     Leader leader = node.findReadyLeader();
     if (leader != null && leaderRequests != null) {
+      updatePartialRoundTimer(leader);
       leaderRequests.completeReads(leader.getConfirmedReadRound());
     } else if (leader != null) {
       LOG.info("Leading shard {} in term {}", shardId, node.getTerm());
       leaderRequests = new LeaderRequests<>(node.getTerm());
       getApplication().onLeadershipChange(true);
+    }
+  }
+
+  private void updatePartialRoundTimer(Leader leader) {
+    if (partialRoundTimer != null && confirmedReadRound != leader.getConfirmedReadRound()) {
+      partialRoundTimer.cancel();
+      partialRoundTimer = null;
+    }
+    confirmedReadRound = leader.getConfirmedReadRound();
+    if (partialRoundTimer == null && leader.hasPartialReadRound()) {
+      partialRoundTimer =
+          context
+              .environment()
+              .eventLoop()
+              .schedule(PARTIAL_ROUND_TIMEOUT_NANOS, this::widenReadRound);
+    }
+  }
+
+  private void widenReadRound() {
+    partialRoundTimer = null;
+    Leader leader = findLeader();
+    if (leader != null) {
+      updateNode(_ -> leader.widenReadRound());
     }
   }
 

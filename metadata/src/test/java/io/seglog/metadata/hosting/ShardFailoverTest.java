@@ -86,6 +86,23 @@ class ShardFailoverTest {
   }
 
   @Test
+  void pausedFollowerHardlyDelaysReads() {
+    var cluster = HostingCluster.createInitialized(1, 3, 1);
+    ShardGroup<Integer> group = cluster.awaitLeader(0).getGroup(0);
+
+    for (int count = 0; count < 20; count++) {
+      HostingBroker follower = cluster.listFollowers(0).get(count % 2);
+      follower.machine.getProcess().setPaused(true);
+      long startNanos = cluster.simulator.getNanoTime();
+      assertThat(cluster.simulator.<Result<Empty>>awaitResult(group::awaitReadIndex))
+          .matches(Result::isSuccess);
+      assertThat(cluster.getElapsedTime(startNanos)).isLessThan(Duration.ofMillis(20));
+      follower.machine.getProcess().setPaused(false);
+      cluster.simulator.runFor(Duration.ofMillis(30));
+    }
+  }
+
+  @Test
   void refusesOversizedCommandAndCommandsBeyondBacklogLimit() {
     var cluster = HostingCluster.createInitialized(1, 3, 1);
     ShardGroup<Integer> group = cluster.awaitLeader(0).getGroup(0);
