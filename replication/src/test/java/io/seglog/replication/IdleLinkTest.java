@@ -19,12 +19,14 @@ final class IdleLinkTest extends ActiveSegmentFixture {
 
   @Test
   void carriesOnlyHeartbeats() {
+    cluster.runForMillis(2000);
     long initialCount = cluster.getNetwork().getDeliveredMessageCount();
 
     cluster.runForMillis(60_000);
 
-    // The last heartbeat to each follower may fall after the end of the minute.
-    long expectedCount = 2L * (60_000 / 150 + 60_000 / 200);
+    // The last heartbeat to each follower may fall after the end of the minute. Each has one
+    // answer.
+    long expectedCount = 2L * 2 * (60_000 / 200);
     assertThat(cluster.getNetwork().getDeliveredMessageCount() - initialCount)
         .isBetween(expectedCount - 2, expectedCount);
     assertThat(cluster.isSealed(segmentId)).isFalse();

@@ -415,7 +415,7 @@ public final class FollowerReplicas {
             _ -> {
               throw new MalformedDataException("REPLICATE must follow a RESUME_LINK call");
             });
-    failureTimeout.recordSilence(stream.getSilentTicks());
+    failureTimeout.recordSilence(stream.getAdjustedSilentTicks());
     receivedBytes += payload.readableBytes();
     stream.handleFrame(payload);
   }

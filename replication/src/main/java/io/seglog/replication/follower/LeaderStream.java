@@ -16,6 +16,7 @@ import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.fairness.TenantReport;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.replication.peer.Timeouts;
 import io.seglog.runtime.loop.CoalescedTask;
 import io.seglog.runtime.rpc.RpcChannel;
 import io.seglog.storage.SegmentStore;
@@ -59,6 +60,7 @@ final class LeaderStream {
   private long pingCount;
   private long silentTicks;
   private long ticksSinceAcknowledgement;
+  private long ticksSinceEntry;
   private boolean paused;
   private boolean readersReleased;
 
@@ -142,6 +144,14 @@ final class LeaderStream {
     return silentTicks;
   }
 
+  /** Returns the silence, less the time by which a quiet leader's heartbeats are further apart. */
+  long getAdjustedSilentTicks() {
+    Timeouts timeouts = context.timeouts();
+    return ticksSinceEntry < timeouts.getQuietTicks()
+        ? silentTicks
+        : silentTicks - timeouts.getFollowerHeartbeatTicks() + timeouts.getLeaderHeartbeatTicks();
+  }
+
   boolean isOpen() {
     return channel.isOpen();
   }
@@ -186,6 +196,8 @@ final class LeaderStream {
     if (payload.isReadable()) {
       verifyChecksum(payload);
       context.sharing().recordReceivedBytes(payload.readableBytes());
+    } else {
+      answerHeartbeat();
     }
     long previousEntryCount = receivedEntryCount;
     int prefetchedIndex = 0;
@@ -196,6 +208,7 @@ final class LeaderStream {
       handleEntry(payload);
     }
     if (receivedEntryCount > previousEntryCount) {
+      ticksSinceEntry = 0;
       unsyncedFrames.add(new UnsyncedFrame(receivedEntryCount, lastWriteSequence));
       onStoreChange();
     }
@@ -222,6 +235,7 @@ final class LeaderStream {
 
   void onTick() {
     checkReaders();
+    ticksSinceEntry++;
     if (usedSlotCount == 0) {
       return;
     }
@@ -450,6 +464,15 @@ final class LeaderStream {
     unsentRejections.clear();
     ticksSinceAcknowledgement = 0;
     channel.sendMessage(frame);
+  }
+
+  /** An immediate answer carries TCP's acknowledgement, which would otherwise be another packet. */
+  private void answerHeartbeat() {
+    if (ticksSinceAcknowledgement > 0) {
+      sendAcknowledgement();
+      // The next heartbeat precedes the timer, whatever the phase of the leader's ticks.
+      ticksSinceAcknowledgement = -1;
+    }
   }
 
   private void setPaused(boolean shouldPause) {

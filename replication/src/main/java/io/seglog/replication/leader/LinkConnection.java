@@ -256,7 +256,7 @@ final class LinkConnection {
       silentTicks = 0;
       return null;
     }
-    if (established && ++ticksSinceFrame >= context.timeouts().getLeaderHeartbeatTicks()) {
+    if (established && ++ticksSinceFrame >= getHeartbeatTicks()) {
       ticksSinceFrame = 0;
       channel.sendMessage(channel.allocateMessage(MessageType.REPLICATE, 0));
     }
@@ -280,6 +280,13 @@ final class LinkConnection {
     while (!roundTrips.isEmpty() && roundTrips.element().pingCount() <= pingCount) {
       roundTrips.remove().callback().run();
     }
+  }
+
+  private long getHeartbeatTicks() {
+    Timeouts timeouts = context.timeouts();
+    return ticksSinceProgress >= timeouts.getQuietTicks() && !isAwaitingFollower()
+        ? timeouts.getFollowerHeartbeatTicks()
+        : timeouts.getLeaderHeartbeatTicks();
   }
 
   private @Nullable String checkFollower() {
