@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
 /** Samples the ranges that this broker leads, and reports each fragment to its coordinator. */
@@ -26,6 +27,9 @@ final class FragmentReporter {
 
   /** Limits the share of CPU time that sampling takes on a broker with very many ranges. */
   private static final long MIN_SAMPLE_NANOS_PER_RANGE = TimeUnit.MICROSECONDS.toNanos(50);
+
+  /** With fewer appended bytes per range and round, sampling would cost a tenth of the appends. */
+  private static final long MIN_BYTES_PER_SAMPLED_RANGE = 32;
 
   private static final int MAX_REPORTS_PER_ROUND = 128;
 
@@ -39,10 +43,13 @@ final class FragmentReporter {
   private final Clock clock;
   private final FragmentTable table;
   private final long minBytesPerSecond;
+  private final LongAdder totalSampledCount;
   private double refreshedLoad;
   private double previousMeanLoad;
   private int skippedRoundCount;
   private long nextSampleNanos;
+  private long lastSampleNanos;
+  private int sampledRangeCount;
 
   FragmentReporter(Broker broker, FragmentTable table) {
     this.broker = broker;
@@ -51,10 +58,17 @@ final class FragmentReporter {
     clock = broker.controlLoop().environment().clock();
     minBytesPerSecond = broker.context().settings().getValue(BrokerSettings.MIN_GROUP_RATE);
     nextSampleNanos = clock.getNanoTime();
+    lastSampleNanos = nextSampleNanos;
+    totalSampledCount =
+        broker
+            .controlLoop()
+            .environment()
+            .metrics()
+            .registerCounter("affinity_sampled_ranges", "Samples of a range's load and writers.");
   }
 
   void scheduleRound() {
-    broker.getEventLoop().schedule(ROUND_NANOS, this::runRound);
+    broker.getEventLoop().scheduleTick(ROUND_NANOS, this::runRound);
   }
 
   private void runRound() {
@@ -67,7 +81,7 @@ final class FragmentReporter {
     boolean steady = areSimilar(meanLoad, previousMeanLoad);
     previousMeanLoad = meanLoad;
     if (load == 0
-        || clock.getNanoTime() - nextSampleNanos < 0
+        || !isSampleDue(load)
         || (!steady && ++skippedRoundCount <= MAX_SKIPPED_ROUND_COUNT)) {
       scheduleRound();
       return;
@@ -83,13 +97,25 @@ final class FragmentReporter {
               table.getFragments().stream().noneMatch(Fragment::isChanging)
                   && table.getUnlabeledRanges().stream()
                       .allMatch(range -> range.bytesPerSecond() == 0);
+          lastSampleNanos = clock.getNanoTime();
+          sampledRangeCount = ranges.size();
+          totalSampledCount.add(sampledRangeCount);
           nextSampleNanos =
-              clock.getNanoTime()
+              lastSampleNanos
                   + Math.max(
                       lowLoad ? LOW_LOAD_SAMPLE_NANOS : 0,
                       ranges.size() * MIN_SAMPLE_NANOS_PER_RANGE);
           scheduleRound();
         });
+  }
+
+  private boolean isSampleDue(double bytesPerSecond) {
+    long nowNanos = clock.getNanoTime();
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    return nowNanos - nextSampleNanos >= 0
+        && (elapsedNanos >= LOW_LOAD_SAMPLE_NANOS
+            || bytesPerSecond * (double) elapsedNanos / 1e9
+                >= (double) (sampledRangeCount * MIN_BYTES_PER_SAMPLED_RANGE));
   }
 
   private void publishGroupLeaders() {
