@@ -47,6 +47,9 @@ public class BrokerLink {
   private static final int SUSPICION_CHECK_TICKS = 4;
   private static final int SUBSTITUTE_LIMIT_TICKS = 80;
 
+  /** A follower that holds a request for a recovery answers it within 3 s, without a ping. */
+  private static final int SUBSTITUTE_PING_AFTER_TICKS = 60;
+
   /** Exceeds the silences of a leader and then of its follower, which precede the question. */
   private static final long MIN_EARLIER_SUSPICION_MILLIS = 1500;
 
@@ -87,6 +90,12 @@ public class BrokerLink {
 
   /** The pings for silence since the last request. */
   private int pingCount;
+
+  /** Whether the current silence has had no ping, because the broker is a substitute. */
+  private boolean pingDeferred;
+
+  /** Whether the broker's host has completed the TCP handshake, as of the last tick. */
+  private boolean established;
 
   private int silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
   private long lastLongSilenceNanos;
@@ -322,6 +331,7 @@ public class BrokerLink {
       });
       checkedFrameCount = 0;
       checkedUndeliveredBytes = 0;
+      established = false;
       channel = newChannel;
     }
     return channel;
@@ -329,6 +339,7 @@ public class BrokerLink {
 
   private void checkSilence() {
     RpcChannel openChannel = requireNonNull(channel);
+    established |= openChannel.getUnsentBytes() == 0;
     if (pendingCallCount == 0 && !probing && !isAwaitingMessages()) {
       monitoring = false;
       scheduleIdleTimeout(temporary ? TEMPORARY_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
@@ -356,9 +367,12 @@ public class BrokerLink {
   }
 
   private void countSilentTick(RpcChannel openChannel) {
-    if (++silentTicks == PING_AFTER_TICKS) {
-      pingCount++;
-      sendPing(openChannel, SILENCE_PING_TIMEOUT_NANOS, _ -> {});
+    silentTicks++;
+    if (silentTicks <= PING_AFTER_TICKS) {
+      pingDeferred = silentTicks == PING_AFTER_TICKS;
+    }
+    if (pingDeferred) {
+      sendPingUnlessSubstitute(openChannel);
     }
     if (silentTicks < MIN_SILENCE_LIMIT_TICKS) {
       return;
@@ -369,7 +383,10 @@ public class BrokerLink {
     lastLongSilenceNanos = getNanoTime();
     boolean substitutes = silentTicks < SUBSTITUTE_LIMIT_TICKS && isSubstitute();
     // A follower that was away before its leader failed has left the recovery to the other one.
-    if (substitutes && !servesOtherRanges && silentTicks != MIN_SILENCE_LIMIT_TICKS) {
+    if (substitutes
+        && !servesOtherRanges
+        && silentTicks != MIN_SILENCE_LIMIT_TICKS
+        && !isQueuedAfterLeaderReturn()) {
       return;
     }
     if (!substitutes && silentTicks >= computeLimitTicks()) {
@@ -391,11 +408,37 @@ public class BrokerLink {
     }
   }
 
+  /**
+   * A substitute's limit is seconds away, and the pings of all clients of the failed leader would
+   * double its packets. If that limit ends first, the silence counts from the ping.
+   */
+  private void sendPingUnlessSubstitute(RpcChannel openChannel) {
+    if (servesOtherRanges || !isSubstitute()) {
+      silentTicks = PING_AFTER_TICKS;
+    } else if (silentTicks < SUBSTITUTE_PING_AFTER_TICKS) {
+      return;
+    }
+    pingDeferred = false;
+    pingCount++;
+    sendPing(openChannel, SILENCE_PING_TIMEOUT_NANOS, _ -> {});
+  }
+
   private boolean isSubstitute() {
     return replacedLink != null
         && !probing
         && getNanoTime() - replacedNanos < SUBSTITUTION_NANOS
-        && !replacedLink.checkAvailable();
+        && (!replacedLink.checkAvailable() || isQueuedAfterLeaderReturn());
+  }
+
+  /**
+   * Returns whether the failed leader is back too late to lead, while the connection waits to be
+   * accepted. That leader would redirect to a new connection, at the end of the same queue.
+   */
+  private boolean isQueuedAfterLeaderReturn() {
+    return replacedLink != null
+        && replacedLink.hasReturnedSince(replacedNanos)
+        && !hasAnswered()
+        && established;
   }
 
   private void failSilentLink() {
