@@ -16,6 +16,7 @@ final class FollowerOffer {
   private final SuccessorPlanner planner;
   private final Membership membership;
   private final DecommissionPace decommissionPace;
+  private final DegradationPace degradationPace;
   private final FailureDomains domains;
   private final int localBrokerId;
   private final int followerCount;
@@ -26,7 +27,11 @@ final class FollowerOffer {
   private final List<Integer> currentPairIds;
 
   FollowerOffer(
-      LeaderContext context, DecommissionPace decommissionPace, ReturnedBrokers returnedBrokers) {
+      LeaderContext context,
+      DecommissionPace decommissionPace,
+      DegradationPace degradationPace,
+      ReturnedBrokers returnedBrokers) {
+    this.degradationPace = degradationPace;
     this.decommissionPace = decommissionPace;
     planner = context.planner();
     membership = context.getLoop().membership();
@@ -43,7 +48,7 @@ final class FollowerOffer {
   }
 
   /** Returns whether {@code segment} should roll to replace, add or spread its followers. */
-  boolean shouldReplaceFollowers(ActiveSegment segment) {
+  boolean shouldReplaceFollowers(RangeLeaderStateMachine range, ActiveSegment segment) {
     if (followerCount == 0) {
       return false;
     }
@@ -52,7 +57,7 @@ final class FollowerOffer {
     for (FollowerLink link : segment.listLinks()) {
       Member follower = membership.findMember(link.getFollower().getBrokerId());
       if (follower == null
-          || (avoidsDegraded && follower.isDegraded())
+          || (avoidsDegraded && follower.isDegraded() && degradationPace.isRollDue(follower, range))
           || (planner.isLeaving(follower)
               && decommissionPace.isRollDue(follower, segment.getSegmentId().rangeId()))) {
         return true;

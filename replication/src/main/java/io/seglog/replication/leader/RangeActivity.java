@@ -77,6 +77,7 @@ final class RangeActivity extends WriterSketch {
         route,
         getBytesPerSecond(),
         (long) recentBytesPerSecond,
+        writtenSampleCount * (1 - SLOW_DECAY),
         placementGroup.isEmpty() ? createSummary() : createGroupSummary(placementGroup));
   }
 

@@ -1,5 +1,6 @@
 package io.seglog.replication.leader;
 
+import io.seglog.membership.Member;
 import io.seglog.protocol.RangeId;
 import io.seglog.replication.BackgroundBudget;
 import io.seglog.replication.peer.Ticker;
@@ -88,6 +89,7 @@ final class RollScheduler {
   private final Map<ShardActivity, RangeId> skippedRangesByShard = new LinkedHashMap<>();
 
   private final DecommissionPace decommissionPace = new DecommissionPace();
+  private final DegradationPace degradationPace;
   private final ReturnedBrokers returnedBrokers;
   private final Runnable groupTask = this::startDueRolls;
   private @Nullable RollPass pass;
@@ -106,6 +108,11 @@ final class RollScheduler {
         .getLoop()
         .membership()
         .addListener(context.getLoop().environment().eventLoop(), returnedBrokers::recordMember);
+    degradationPace = new DegradationPace(context.getLoop().environment().clock());
+    context
+        .getLoop()
+        .membership()
+        .addListener(context.getLoop().environment().eventLoop(), degradationPace::recordMember);
     dueRolls =
         new PriorityQueue<>(
             Comparator.comparingInt(DueRoll::rateClass)
@@ -218,7 +225,7 @@ final class RollScheduler {
                 Math.min(windowSize, MAX_ROLLS_PER_GROUP) / MAX_SLOWDOWN_FACTOR,
                 MAX_ROLLS_PER_GROUP);
     BackgroundBudget budget = context.peers().budget();
-    var offer = new FollowerOffer(context, decommissionPace, returnedBrokers);
+    var offer = new FollowerOffer(context, decommissionPace, degradationPace, returnedBrokers);
     ShardActivity lastShard = null;
     while (remainingRolls > 0 && !dueRolls.isEmpty()) {
       ShardActivity shard = context.shard().getActivity(dueRolls.element().range().getRangeId());
@@ -246,7 +253,7 @@ final class RollScheduler {
     ActiveSegment segment = roll.range().getSegment();
     return !roll.isObsolete()
         && (!roll.replacesFollowers()
-            || (segment != null && offer.shouldReplaceFollowers(segment)));
+            || (segment != null && offer.shouldReplaceFollowers(roll.range(), segment)));
   }
 
   /**
@@ -285,7 +292,7 @@ final class RollScheduler {
   private final class RollPass {
     private final boolean handingOver = context.planner().shouldHandOver();
     private final FollowerOffer offer =
-        new FollowerOffer(context, decommissionPace, returnedBrokers);
+        new FollowerOffer(context, decommissionPace, degradationPace, returnedBrokers);
     private final long nowNanos = context.getNanoTime();
 
     private final Iterator<RangeLeaderStateMachine> ranges;
@@ -345,21 +352,27 @@ final class RollScheduler {
 
     private boolean needsRoll(RangeLeaderStateMachine range) {
       ActiveSegment segment = range.getSegment();
-      boolean handoverDue =
-          handingOver
-              && decommissionPace.isRollDue(
-                  context.getLoop().membership().getLocalMember(), range.getRangeId());
       if (range.getPhase() != RangeLeaderStateMachine.Phase.WRITING || segment == null) {
-        return handoverDue && range.getPhase() == RangeLeaderStateMachine.Phase.IDLE;
+        return range.getPhase() == RangeLeaderStateMachine.Phase.IDLE && isHandoverDue(range);
       }
-      return handoverDue || isAtAgeLimit(range, segment, nowNanos);
+      return isHandoverDue(range) || isAtAgeLimit(range, segment, nowNanos);
+    }
+
+    private boolean isHandoverDue(RangeLeaderStateMachine range) {
+      if (!handingOver) {
+        return false;
+      }
+      Member local = context.getLoop().membership().getLocalMember();
+      return context.planner().canKeepLocalSegments()
+          ? local.isDegraded() && degradationPace.isRollDue(local, range)
+          : decommissionPace.isRollDue(local, range.getRangeId());
     }
 
     private boolean needsOtherFollowers(RangeLeaderStateMachine range) {
       ActiveSegment segment = range.getSegment();
       return range.getPhase() == RangeLeaderStateMachine.Phase.WRITING
           && segment != null
-          && offer.shouldReplaceFollowers(segment);
+          && offer.shouldReplaceFollowers(range, segment);
     }
   }
 }

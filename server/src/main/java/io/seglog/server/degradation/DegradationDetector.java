@@ -6,6 +6,7 @@ import io.seglog.membership.gossip.MembershipService;
 import io.seglog.protocol.message.BrokerLoad;
 import io.seglog.protocol.message.Degradation;
 import io.seglog.protocol.message.ReportSlowLinkRequest;
+import io.seglog.runtime.Cancellable;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -30,6 +31,22 @@ public final class DegradationDetector {
 
   /** Keeps a verdict within 10 s even if earlier delays have raised the tolerated one. */
   private static final long DELAY_SCREENING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Once the references have been slow for this long, screenings are as rare as without delays. */
+  private static final long LASTING_COMMON_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /**
+   * A host mostly loses CPU time for only seconds, so pauses degrade a broker once the delays of
+   * its slow measurements add up to this, or after {@code MAX_PAUSED_SLOW_COUNT} of them.
+   */
+  private static final long MIN_PAUSED_DELAY_SUM_MILLIS = 500;
+
+  private static final int MAX_PAUSED_SLOW_COUNT = 7;
+
+  /** The timers of a paused broker are late by at least this part of its delay. */
+  private static final double MIN_PAUSE_SHARE = 0.5;
+
+  private static final long TIMER_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /** The pause between measurements of a broker that is degraded or unconnectable. */
   private static final long MEASUREMENT_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -66,8 +83,14 @@ public final class DegradationDetector {
   private long seriesStartNanos;
   private long seriesStartCompilationNanos;
 
-  /** Whether a timer has been late since the last series of measurements started. */
-  private boolean hasPaused;
+  /** The longest delay of a timer since the last series of measurements started. */
+  private long timerDelayNanos;
+
+  /** The references' delay in the last series. */
+  private long commonDelayNanos;
+
+  /** The end of the first series since which {@code commonDelayNanos} has been long. */
+  private long commonDelayStartNanos;
 
   /** The longest delay of a link of this broker since the last series of measurements started. */
   private long linkDelayNanos;
@@ -84,6 +107,7 @@ public final class DegradationDetector {
     panel = new ObserverPanel(rpc, membership);
     state = new DegradedState(clock);
     lastEndNanos = clock.getNanoTime();
+    commonDelayStartNanos = lastEndNanos;
     degradationCount =
         rpc.getEnvironment()
             .metrics()
@@ -118,7 +142,7 @@ public final class DegradationDetector {
    * A single probe misses pauses, because it follows a request and a ping of the running broker.
    */
   public void recordTimerDelay(long delayNanos) {
-    hasPaused |= delayNanos >= Membership.MIN_SLOW_DELAY_NANOS;
+    timerDelayNanos = Math.max(timerDelayNanos, delayNanos);
   }
 
   private void reportSlowLink(int followerId, long delayNanos) {
@@ -142,17 +166,21 @@ public final class DegradationDetector {
 
   private void startMeasurementIfDue() {
     long pauseNanos = clock.getNanoTime() - lastEndNanos;
-    boolean hasSeenDelay = linkDelayNanos > 0 || hasPaused;
+    boolean hasSeenDelay = linkDelayNanos > 0 || timerDelayNanos >= Membership.MIN_SLOW_DELAY_NANOS;
+    boolean areAllSlow = lastEndNanos - commonDelayStartNanos >= LASTING_COMMON_DELAY_NANOS;
     if (state.getDegradation() != null || panel.hasMajority(ObserverHistory::isUnconnectable)) {
       if (pauseNanos >= MEASUREMENT_PAUSE_NANOS) {
         measureBroker();
       }
     } else if (!state.isSuppressed()
-        && (double) linkDelayNanos > LINK_DELAY_GROWTH * (double) toleratedLinkDelayNanos) {
+        && (double) linkDelayNanos > LINK_DELAY_GROWTH * (double) toleratedLinkDelayNanos
+        && (!areAllSlow || ObserverHistory.exceedsReference(linkDelayNanos, commonDelayNanos))) {
       startSeries();
       measureBroker();
     } else if (pauseNanos
-        >= (hasSeenDelay ? DELAY_SCREENING_INTERVAL_NANOS : SCREENING_INTERVAL_NANOS)) {
+        >= (hasSeenDelay && !areAllSlow
+            ? DELAY_SCREENING_INTERVAL_NANOS
+            : SCREENING_INTERVAL_NANOS)) {
       startSeries();
       panel.screenBroker(
           /* singleProbe= */ !hasSeenDelay,
@@ -173,14 +201,16 @@ public final class DegradationDetector {
     seriesStartCompilationNanos = broker.context().host().getCompilationNanos();
     toleratedLinkDelayNanos = (toleratedLinkDelayNanos + linkDelayNanos) / 2;
     linkDelayNanos = 0;
-    hasPaused = false;
+    timerDelayNanos = 0;
     panel.clearSamples();
   }
 
   private void measureBroker() {
     measuring = true;
     measurementCount.increment();
+    Cancellable timerSampling = startTimerSampling();
     panel.measureBroker(isSuspect -> {
+      timerSampling.cancel();
       consecutiveSlowCount = isSuspect ? consecutiveSlowCount + 1 : 0;
       applyVerdict();
       if (isSuspect
@@ -193,17 +223,36 @@ public final class DegradationDetector {
     });
   }
 
+  private Cancellable startTimerSampling() {
+    long[] previousNanos = {clock.getNanoTime()};
+    return broker
+        .getEventLoop()
+        .scheduleRepeating(
+            TIMER_SAMPLE_INTERVAL_NANOS,
+            () -> {
+              long nowNanos = clock.getNanoTime();
+              recordTimerDelay(nowNanos - previousNanos[0] - TIMER_SAMPLE_INTERVAL_NANOS);
+              previousNanos[0] = nowNanos;
+            });
+  }
+
   private void endMeasurements() {
     measuring = false;
     lastEndNanos = clock.getNanoTime();
+    long previousDelayNanos = commonDelayNanos;
+    commonDelayNanos = panel.getCommonDelayNanos();
+    if (Math.min(previousDelayNanos, commonDelayNanos) < Membership.MIN_SLOW_DELAY_NANOS) {
+      commonDelayStartNanos = lastEndNanos;
+    }
   }
 
   private void applyVerdict() {
     Degradation current = state.getDegradation();
     if (panel.hasMajority(ObserverHistory::isSlow)) {
-      if (current != null || mayBecomeDegraded()) {
-        Degradation evidence = panel.describeDegradation();
-        state.setDegradation(evidence, hasPaused || DegradationReport.isDelayInWritePath(evidence));
+      Degradation evidence = panel.describeDegradation();
+      if (current != null || mayBecomeDegraded(evidence)) {
+        state.setDegradation(
+            evidence, isCausedByPauses(evidence) || DegradationReport.isDelayInWritePath(evidence));
         if (current == null) {
           degradationCount.increment();
           broker.getEventLoop().schedule(HANDOVER_NANOS, this::disconnectProducers);
@@ -234,13 +283,22 @@ public final class DegradationDetector {
     }
   }
 
-  private boolean mayBecomeDegraded() {
+  private boolean mayBecomeDegraded(Degradation evidence) {
     boolean isOwnWork =
         !panel.hasMajority(history -> history.isSlow() && !history.isDelayedByOwnWork());
     return !state.isSuppressed()
         && canPeersTakeLoad()
         && !(isOwnWork && isWarmingUp())
+        && (!isCausedByPauses(evidence)
+            || consecutiveSlowCount >= MAX_PAUSED_SLOW_COUNT
+            || (long) consecutiveSlowCount * evidence.getDelayMillis()
+                >= MIN_PAUSED_DELAY_SUM_MILLIS)
         && (consecutiveSlowCount >= BUSY_LEADER_SLOW_COUNT || !(isOwnWork || isBusyLeader()));
+  }
+
+  private boolean isCausedByPauses(Degradation evidence) {
+    return (double) timerDelayNanos
+        >= MIN_PAUSE_SHARE * (double) TimeUnit.MILLISECONDS.toNanos(evidence.getDelayMillis());
   }
 
   /** Only load warms a JVM up, so a handover would leave it as slow at its return. */

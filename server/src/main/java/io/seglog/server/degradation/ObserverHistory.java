@@ -55,7 +55,7 @@ final class ObserverHistory {
   /** Counts the replacements of the reference broker. */
   private int referenceIndex;
 
-  private int maskedCountOfSeries;
+  private int consecutiveMaskedCount;
 
   /**
    * Converts a measurement, and updates the distance. With {@code isEquallyDistant}, the distance
@@ -95,7 +95,9 @@ final class ObserverHistory {
   void addSample(Sample sample) {
     if (sample.isMaskedByReference()) {
       referenceIndex++;
-      maskedCountOfSeries++;
+      consecutiveMaskedCount++;
+    } else {
+      consecutiveMaskedCount = 0;
     }
     samples.addLast(sample);
     if (samples.size() > SAMPLE_COUNT) {
@@ -105,7 +107,6 @@ final class ObserverHistory {
 
   void clearSamples() {
     samples.clear();
-    maskedCountOfSeries = 0;
   }
 
   /** Two slow brokers would otherwise stay each other's reference, and neither be degraded. */
@@ -140,14 +141,20 @@ final class ObserverHistory {
   }
 
   /**
-   * The first masked sample of a series is suspect, so that the next reference is tried at once.
+   * The first masked sample is suspect, so that the next reference is tried at once. If that is
+   * slow too, most brokers are.
    */
   boolean isLatestSampleSuspect() {
     Sample latest = samples.peekLast();
     return latest != null
         && (latest.isSlow()
             || latest.unconnectable()
-            || (latest.isMaskedByReference() && maskedCountOfSeries == 1));
+            || (latest.isMaskedByReference() && consecutiveMaskedCount == 1));
+  }
+
+  /** Returns the delay of the latest sample's references, or 0 without a sample. */
+  long getLatestReferenceNanos() {
+    return samples.isEmpty() ? 0 : samples.getLast().referenceNanos();
   }
 
   boolean areReferencesSlowerThan(long delayNanos) {
@@ -166,7 +173,7 @@ final class ObserverHistory {
     return samples.size() == SAMPLE_COUNT;
   }
 
-  private static boolean exceedsReference(long delayNanos, long referenceNanos) {
+  static boolean exceedsReference(long delayNanos, long referenceNanos) {
     int factor = referenceNanos > OVERLOAD_DELAY_NANOS ? SLOW_FACTOR_IN_OVERLOAD : SLOW_FACTOR;
     return delayNanos > factor * referenceNanos + Membership.MIN_SLOW_DELAY_NANOS;
   }

@@ -70,6 +70,15 @@ final class ObserverPanel {
     return historiesByObserverId.values().stream().filter(vote).count() >= MIN_VOTE_COUNT;
   }
 
+  /** Returns the lowest delay among the references of the observers' latest samples, or 0. */
+  long getCommonDelayNanos() {
+    return historiesByObserverId.values().stream()
+        .mapToLong(ObserverHistory::getLatestReferenceNanos)
+        .filter(delayNanos -> delayNanos > 0)
+        .min()
+        .orElse(0);
+  }
+
   long getMaxDistanceNanos() {
     return historiesByObserverId.values().stream()
         .mapToLong(ObserverHistory::getDistanceNanos)

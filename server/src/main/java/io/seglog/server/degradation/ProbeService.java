@@ -19,6 +19,7 @@ import io.seglog.server.DataLoop;
 import io.seglog.storage.SegmentStore;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -30,6 +31,7 @@ final class ProbeService {
   private final RpcNode rpc;
   private final Clock clock;
   private final LongSupplier syncNanos;
+  private final LongAdder probeCount;
   private int loopIndex;
 
   private ProbeService(Broker broker, LongSupplier syncNanos) {
@@ -37,6 +39,10 @@ final class ProbeService {
     this.syncNanos = syncNanos;
     rpc = broker.controlLoop().rpc();
     clock = rpc.getEnvironment().clock();
+    probeCount =
+        rpc.getEnvironment()
+            .metrics()
+            .registerCounter("degradation_probes", "Probes of this broker's write path.");
   }
 
   static void registerMethods(Broker broker, LongSupplier syncNanos) {
@@ -50,6 +56,7 @@ final class ProbeService {
 
   /** Waits as a frame of a leader would, on each data loop in turn. */
   private void probeWritePath(Consumer<Result<ProbeWritePathResponse>> callback) {
+    probeCount.increment();
     loopIndex = (loopIndex + 1) % broker.dataLoops().size();
     DataLoop loop = broker.dataLoops().get(loopIndex);
     long startNanos = clock.getNanoTime();

@@ -107,6 +107,7 @@ class MovePlannerTest {
                         route,
                         RATE_UNIT * rangeRates[index],
                         RATE_UNIT * rangeRates[index],
+                        /* writtenShare= */ 1,
                         new WriterSummary(1, 1, 1, 1, 1, false)))
                 .toList());
   }
