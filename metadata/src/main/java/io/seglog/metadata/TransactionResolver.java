@@ -8,9 +8,18 @@ import java.util.function.Consumer;
 
 /** How a participant learns the outcomes of its open transactions. Confined to one event loop. */
 public interface TransactionResolver {
-  /** The identity with which a producer has sent a batch, and the range of that batch. */
+  /**
+   * The identity with which a producer has sent a batch, and the range of that batch.
+   *
+   * @param minNumber a number that the range knows to have begun, or 0
+   */
   record BatchSender(
-      long producerId, short epoch, boolean isVersion2, String topicName, int rangeIndex) {}
+      long producerId,
+      short epoch,
+      boolean isVersion2,
+      String topicName,
+      int rangeIndex,
+      long minNumber) {}
 
   /**
    * An open transaction.

@@ -4,6 +4,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ListTransactionsRequest;
+import io.seglog.protocol.message.ReadLeasedIdRequest;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionalIdNotice;
@@ -24,6 +25,9 @@ final class CoordinatorMethods {
           MessageType.LIST_LOCAL_TRANSACTIONS,
           ListTransactionsRequest.parser(),
           TransactionListing.parser());
+  static final RpcMethod<ReadLeasedIdRequest, TransactionalIdNotice> READ_LEASED_ID =
+      new RpcMethod<>(
+          MessageType.READ_LEASED_ID, ReadLeasedIdRequest.parser(), TransactionalIdNotice.parser());
   static final RpcMethod<Empty, Empty> PING_LISTER =
       new RpcMethod<>(MessageType.PING_TRANSACTION_LISTER, Empty.parser(), Empty.parser());
 

@@ -12,11 +12,14 @@ import io.seglog.protocol.MalformedDataException;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ReadLease;
 import io.seglog.protocol.message.RegisterKey;
 import io.seglog.protocol.message.TransactionalIdRecord;
 import io.seglog.runtime.Environment;
+import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.limits.LruCache;
 import io.seglog.runtime.loop.FanOut;
 import java.util.List;
@@ -28,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores the states of transactional ids, and caches those that it has seen chosen. */
 final class IdRegisters {
@@ -44,9 +48,98 @@ final class IdRegisters {
   /** An existing id may take this much on a full shard, enough to begin an ordinary transaction. */
   private static final int GUARANTEED_VALUE_BYTES = 1024;
 
-  private record Decision<T>(Optional<IdState> state, Result<T> result) {}
+  private static final int MAX_AWAITED_LEASE_COUNT = 8;
 
+  private record Decision<T>(Optional<IdState> state, Result<T> result, boolean awaitsLease) {
+    Decision(Optional<IdState> state, Result<T> result) {
+      this(state, result, /* awaitsLease= */ false);
+    }
+  }
+
+  /** One request's change of a register, which may have to await another process's lease. */
+  private final class Update<T> {
+    final String transactionalId;
+    final String account;
+    final boolean requestsLease;
+    final Function<Optional<IdState>, Decision<T>> decider;
+    final Consumer<Result<T>> callback;
+    @Nullable ReadLease expiredLease;
+    int awaitedLeaseCount;
+
+    Update(
+        String transactionalId,
+        String account,
+        boolean requestsLease,
+        Function<Optional<IdState>, Decision<T>> decider,
+        Consumer<Result<T>> callback) {
+      this.transactionalId = transactionalId;
+      this.account = account;
+      this.requestsLease = requestsLease;
+      this.decider = decider;
+      this.callback = callback;
+    }
+
+    void startAttempt() {
+      registers.<Decision<T>>updateValue(
+          createKey(transactionalId),
+          account,
+          value -> computeChange(value.map(bytes -> parseState(transactionalId, bytes))),
+          TIMEOUT_NANOS,
+          Result.forwardFailure(callback, this::handleDecision));
+    }
+
+    RegisterFunction.Change<Decision<T>> computeChange(Optional<IdState> old) {
+      Decision<T> decision = decider.apply(old);
+      WorkClass workClass =
+          old.flatMap(previous -> decision.state().map(next -> classifyChange(previous, next)))
+              .orElse(WorkClass.GROW);
+      Decision<T> proposed =
+          decision.state().equals(old) ? decision : applyLeaseRules(old, decision);
+      return new RegisterFunction.Change<>(
+          proposed.state().map(state -> state.record().toByteString()), proposed, workClass);
+    }
+
+    Decision<T> applyLeaseRules(Optional<IdState> old, Decision<T> decision) {
+      IdState next = decision.state().orElseThrow();
+      if (old.isPresent()
+          && next.getCurrentNumber() > old.get().getCurrentNumber()
+          && leases.hasForeignLease(old.get(), expiredLease)) {
+        return new Decision<>(
+            old.map(ReadLeases::suspendLeases), decision.result(), /* awaitsLease= */ true);
+      }
+      IdState stamped =
+          next.withRecord(
+              next.record().toBuilder().setWriteTimeMillis(registers.getLatestMillis()));
+      return new Decision<>(
+          Optional.of(leases.prepareChange(stamped, requestsLease, expiredLease)),
+          decision.result());
+    }
+
+    void handleDecision(Decision<T> decision) {
+      if (!decision.awaitsLease()) {
+        decision.state().ifPresent(leases::confirmChange);
+        decision.state().ifPresent(state -> recordState(state, /* isWritten= */ true));
+        callback.accept(decision.result());
+      } else if (++awaitedLeaseCount > MAX_AWAITED_LEASE_COUNT) {
+        callback.accept(
+            Result.ofFailure(
+                ErrorCode.TIMEOUT,
+                "other brokers keep changing transactional id "
+                    + Failures.quoteText(transactionalId)));
+      } else {
+        eventLoop.schedule(
+            ReadLeases.EXPIRY_DELAY_NANOS,
+            () -> {
+              expiredLease = decision.state().orElseThrow().record().getLease();
+              startAttempt();
+            });
+      }
+    }
+  }
+
+  private final EventLoop eventLoop;
   private final RegisterClient registers;
+  private final ReadLeases leases;
   private final BiConsumer<IdState, Boolean> stateListener;
 
   /** A cached state may be outdated, but its decided numbers keep their outcomes. */
@@ -56,7 +149,10 @@ final class IdRegisters {
   IdRegisters(
       Environment environment,
       RegisterClient registers,
+      BrokerIdentity localBroker,
       BiConsumer<IdState, Boolean> stateListener) {
+    eventLoop = environment.eventLoop();
+    leases = new ReadLeases(environment.clock(), localBroker);
     this.registers = registers;
     this.stateListener = stateListener;
     statesByProducerId =
@@ -89,24 +185,31 @@ final class IdRegisters {
     return new IdState(transactionalId, parseValue(TransactionalIdRecord.parser(), value));
   }
 
-  /** Applies {@code transition} to an existing id, and otherwise fails with {@code absence}. */
+  /**
+   * Applies {@code transition} to an existing id, and otherwise fails with {@code absence}.
+   *
+   * @param requestsLease whether batches are about to follow, and the next change is expected here
+   */
   <T> void updateState(
       String transactionalId,
+      boolean requestsLease,
       Function<IdState, IdState.Transition<T>> transition,
       Supplier<Failure> absence,
       Consumer<Result<T>> callback) {
-    applyDecision(
-        transactionalId,
-        RegisterClient.NO_ACCOUNT,
-        state ->
-            state
-                .map(existing -> stampChange(state, transition.apply(existing)))
-                .orElseGet(() -> new Decision<>(state, Result.ofFailure(absence.get()))),
-        result ->
-            callback.accept(
-                result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED)
-                    ? Result.ofFailure(createFullFailure(result.getFailure().getMessage()))
-                    : result));
+    new Update<T>(
+            transactionalId,
+            RegisterClient.NO_ACCOUNT,
+            requestsLease,
+            state ->
+                state
+                    .map(existing -> createDecision(transition.apply(existing)))
+                    .orElseGet(() -> new Decision<>(state, Result.ofFailure(absence.get()))),
+            result ->
+                callback.accept(
+                    result.hasErrorCode(ErrorCode.STORAGE_QUOTA_EXCEEDED)
+                        ? Result.ofFailure(createFullFailure(result.getFailure().getMessage()))
+                        : result))
+        .startAttempt();
   }
 
   /** Applies {@code change} to an existing id, and reports the resulting state. */
@@ -114,6 +217,7 @@ final class IdRegisters {
       String transactionalId, UnaryOperator<IdState> change, Consumer<Result<IdState>> callback) {
     updateState(
         transactionalId,
+        /* requestsLease= */ false,
         state -> {
           IdState next = change.apply(state);
           return new IdState.Transition<>(next, Result.ofValue(next));
@@ -128,11 +232,13 @@ final class IdRegisters {
       String account,
       Function<IdState, IdState.Transition<T>> transition,
       Consumer<Result<T>> callback) {
-    applyDecision(
-        initialState.transactionalId(),
-        account,
-        state -> stampChange(state, transition.apply(state.orElse(initialState))),
-        callback);
+    new Update<T>(
+            initialState.transactionalId(),
+            account,
+            /* requestsLease= */ false,
+            state -> createDecision(transition.apply(state.orElse(initialState))),
+            callback)
+        .startAttempt();
   }
 
   /** Reads linearizably. An absent id fails with {@code UNKNOWN_TRANSACTIONAL_ID}. */
@@ -166,6 +272,13 @@ final class IdRegisters {
 
   Optional<IdState> findCachedState(long producerId) {
     return Optional.ofNullable(statesByProducerId.findValue(producerId));
+  }
+
+  /** As {@link ReadLeases#findLeasedState}, for the id that has issued {@code producerId}. */
+  Optional<IdState> findLeasedState(long producerId) {
+    return findCachedState(producerId)
+        .flatMap(cached -> leases.findLeasedState(cached.transactionalId()))
+        .filter(state -> state.hasIssued(producerId));
   }
 
   /** Takes note of a chosen state. */
@@ -237,41 +350,8 @@ final class IdRegisters {
         });
   }
 
-  private <T> Decision<T> stampChange(Optional<IdState> old, IdState.Transition<T> transition) {
-    IdState next = transition.state();
-    return old.filter(next::equals).isPresent()
-        ? new Decision<>(old, transition.result())
-        : new Decision<>(
-            Optional.of(
-                next.withRecord(
-                    next.record().toBuilder().setWriteTimeMillis(registers.getLatestMillis()))),
-            transition.result());
-  }
-
-  private <T> void applyDecision(
-      String transactionalId,
-      String account,
-      Function<Optional<IdState>, Decision<T>> decider,
-      Consumer<Result<T>> callback) {
-    registers.<Decision<T>>updateValue(
-        createKey(transactionalId),
-        account,
-        value -> {
-          Optional<IdState> old = value.map(bytes -> parseState(transactionalId, bytes));
-          Decision<T> decision = decider.apply(old);
-          return new RegisterFunction.Change<>(
-              decision.state().map(state -> state.record().toByteString()),
-              decision,
-              old.flatMap(previous -> decision.state().map(next -> classifyChange(previous, next)))
-                  .orElse(WorkClass.GROW));
-        },
-        TIMEOUT_NANOS,
-        Result.forwardFailure(
-            callback,
-            decision -> {
-              decision.state().ifPresent(state -> recordState(state, /* isWritten= */ true));
-              callback.accept(decision.result());
-            }));
+  private static <T> Decision<T> createDecision(IdState.Transition<T> transition) {
+    return new Decision<>(Optional.of(transition.state()), transition.result());
   }
 
   /**

@@ -11,7 +11,9 @@ import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.PendingOffsets;
+import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.protocol.message.TransactionalIdRecord;
 import java.util.BitSet;
 import java.util.List;
@@ -72,6 +74,21 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
 
   long getCurrentNumber() {
     return record.getCurrentNumber();
+  }
+
+  /** Returns the key under which ranges store the transaction of the current number. */
+  TransactionKey createCurrentKey() {
+    return TransactionKey.newBuilder()
+        .setProducerId(TransactionNumbers.computeProducerId(computeHash(), getCurrentNumber()))
+        .setNumber(getCurrentNumber())
+        .build();
+  }
+
+  TransactionalIdNotice toNotice() {
+    return TransactionalIdNotice.newBuilder()
+        .setTransactionalId(transactionalId)
+        .setRecord(record)
+        .build();
   }
 
   boolean hasIssued(long producerId) {

@@ -1,6 +1,5 @@
 package io.seglog.transactions;
 
-import io.seglog.protocol.Result;
 import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
 import java.util.ArrayList;
@@ -13,21 +12,26 @@ import java.util.function.Consumer;
  * Lets the ranges of one data loop share the reads of a producer id's register. A caller gets only
  * a read that starts after its call, so the result is linearizable. Confined to that loop.
  */
-final class SharedIssuerReads {
+final class SharedIssuerReads<T> {
+  /** Starts one read. {@code callback} must run on the loop, and never inline. */
+  interface Reader<T> {
+    void readIssuer(long producerId, Consumer<T> callback);
+  }
+
   /** With only one, each further request of a transaction would wait for two reads. */
   private static final int MAX_RUNNING_COUNT_PER_PRODUCER = 2;
 
-  private final TransactionCoordinator coordinator;
+  private final Reader<T> reader;
   private final EventLoop eventLoop;
   private final Map<Long, ProducerReads> readsByProducerId = new HashMap<>();
 
-  SharedIssuerReads(TransactionCoordinator coordinator, EventLoop eventLoop) {
-    this.coordinator = coordinator;
+  SharedIssuerReads(Reader<T> reader, EventLoop eventLoop) {
+    this.reader = reader;
     this.eventLoop = eventLoop;
   }
 
-  /** As {@link IdRegisters#readIssuer}. {@code callback} never runs inline. */
-  void readIssuer(long producerId, Consumer<Result<IdState>> callback) {
+  /** {@code callback} never runs inline. */
+  void readIssuer(long producerId, Consumer<T> callback) {
     ProducerReads reads = readsByProducerId.computeIfAbsent(producerId, ProducerReads::new);
     reads.waitingCallbacks.add(callback);
     reads.startTask.requestRun();
@@ -36,7 +40,7 @@ final class SharedIssuerReads {
   private final class ProducerReads {
     final long producerId;
     final CoalescedTask startTask = new CoalescedTask(eventLoop, this::startRead);
-    List<Consumer<Result<IdState>>> waitingCallbacks = new ArrayList<>();
+    List<Consumer<T>> waitingCallbacks = new ArrayList<>();
     int runningCount;
 
     ProducerReads(long producerId) {
@@ -47,17 +51,13 @@ final class SharedIssuerReads {
       if (waitingCallbacks.isEmpty() || runningCount == MAX_RUNNING_COUNT_PER_PRODUCER) {
         return;
       }
-      List<Consumer<Result<IdState>>> callbacks = waitingCallbacks;
+      List<Consumer<T>> callbacks = waitingCallbacks;
       waitingCallbacks = new ArrayList<>();
       runningCount++;
-      Consumer<Result<IdState>> respond =
-          eventLoop.bindCallback(result -> completeRead(callbacks, result));
-      coordinator
-          .getEventLoop()
-          .execute(() -> coordinator.getIds().readIssuer(producerId, respond));
+      reader.readIssuer(producerId, result -> completeRead(callbacks, result));
     }
 
-    void completeRead(List<Consumer<Result<IdState>>> callbacks, Result<IdState> result) {
+    void completeRead(List<Consumer<T>> callbacks, T result) {
       runningCount--;
       startRead();
       if (runningCount == 0) {

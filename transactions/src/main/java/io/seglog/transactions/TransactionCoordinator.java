@@ -10,9 +10,11 @@ import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
+import io.seglog.protocol.message.ReadLeasedIdRequest;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionOutcome;
+import io.seglog.protocol.message.TransactionParticipant;
 import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.runtime.Environment;
 import io.seglog.runtime.EventLoop;
@@ -57,7 +59,9 @@ public final class TransactionCoordinator {
     Environment environment = rpc.getEnvironment();
     selector = new CoordinatorSelector(membership, environment.clock());
     notifier = new ParticipantNotifier(rpc, membership);
-    ids = new IdRegisters(environment, registers, this::publishState);
+    ids =
+        new IdRegisters(
+            environment, registers, membership.getLocalMember().identity(), this::publishState);
     pages = new AbortPages(registers, ids);
     maxTimeoutMillis =
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.MAX_TIMEOUT));
@@ -85,6 +89,9 @@ public final class TransactionCoordinator {
             ids.recordState(
                 new IdState(notice.getTransactionalId(), notice.getRecord()),
                 /* isWritten= */ false));
+    rpc.registerMethod(
+        CoordinatorMethods.READ_LEASED_ID,
+        call -> call.sendResponse(readLeasedId(call.getRequest())));
   }
 
   public static Result<Empty> validateId(String transactionalId) {
@@ -152,6 +159,7 @@ public final class TransactionCoordinator {
       Consumer<Result<NumberCheck>> callback) {
     updateState(
         producer,
+        /* requestsLease= */ true,
         state -> state.beginTransaction(producer, connectionNumber, rangeIndexesByTopic, group),
         callback);
   }
@@ -166,6 +174,7 @@ public final class TransactionCoordinator {
       Consumer<Result<NumberCheck>> callback) {
     updateState(
         producer,
+        /* requestsLease= */ acceptsNewEpoch,
         state ->
             state.endTransaction(
                 producer, connectionNumber, commits, acceptsNewEpoch, followsAddition),
@@ -211,7 +220,7 @@ public final class TransactionCoordinator {
               if (outcome.state().equals(state)) {
                 callback.accept(outcome.result());
               } else {
-                updateState(producer, transition, callback);
+                updateState(producer, /* requestsLease= */ false, transition, callback);
               }
             }));
   }
@@ -295,6 +304,22 @@ public final class TransactionCoordinator {
         });
   }
 
+  TransactionalIdNotice readLeasedId(ReadLeasedIdRequest request) {
+    Optional<IdState> state = ids.findLeasedState(request.getProducerId());
+    if (state.isEmpty()) {
+      return TransactionalIdNotice.getDefaultInstance();
+    }
+    if (request.hasParticipantLoop()) {
+      addHints(
+          request.getParticipantLoop().toBuilder()
+              .addParticipants(
+                  TransactionParticipant.newBuilder()
+                      .setTransaction(state.get().createCurrentKey()))
+              .build());
+    }
+    return state.get().toNotice();
+  }
+
   void addHints(RegisterParticipantsRequest request) {
     notifier.addHints(request, ids);
   }
@@ -309,10 +334,12 @@ public final class TransactionCoordinator {
 
   private <T> void updateState(
       TransactionalProducer producer,
+      boolean requestsLease,
       Function<IdState, IdState.Transition<T>> transition,
       Consumer<Result<T>> callback) {
     ids.updateState(
         producer.transactionalId(),
+        requestsLease,
         transition,
         () -> IdState.createUnknownFailure(producer.transactionalId(), producer.producerId()),
         callback);
@@ -341,10 +368,7 @@ public final class TransactionCoordinator {
       rpc.call(
           Endpoint.ofControlLoop(preferred.info()),
           CoordinatorMethods.ANNOUNCE_ID,
-          TransactionalIdNotice.newBuilder()
-              .setTransactionalId(state.transactionalId())
-              .setRecord(state.record())
-              .build(),
+          state.toNotice(),
           CoordinatorMethods.TIMEOUT_NANOS,
           _ -> {});
     }

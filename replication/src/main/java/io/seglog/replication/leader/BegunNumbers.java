@@ -80,6 +80,12 @@ final class BegunNumbers {
     }
   }
 
+  /** Returns the highest number that has added the range since the last read started, or 0. */
+  long getAddedNumber(long producerId, short epoch) {
+    Entry entry = entriesByProducer.get(producerId);
+    return entry != null && entry.epoch == epoch ? entry.addedNumber : 0;
+  }
+
   /** Removes the entry of {@code producerId} if it has the transaction with {@code number}. */
   void removeEndedEntry(long producerId, long number) {
     Entry entry = entriesByProducer.get(producerId);

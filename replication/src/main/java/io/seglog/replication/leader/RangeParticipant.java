@@ -290,7 +290,10 @@ final class RangeParticipant {
         batch.getProducerEpoch(),
         options.transactionMode() == TransactionMode.VERSION_2,
         range.getTopicName(),
-        range.getRangeId().index());
+        range.getRangeId().index(),
+        Math.max(
+            options.minTransactionNumber(),
+            begunNumbers.getAddedNumber(batch.getProducerId(), batch.getProducerEpoch())));
   }
 
   /** Takes a transactional batch that is ready, and awaits no other batch. */

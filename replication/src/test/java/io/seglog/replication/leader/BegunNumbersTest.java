@@ -19,7 +19,7 @@ final class BegunNumbersTest {
 
   private final List<Consumer<Result<BegunNumber>>> reads = new ArrayList<>();
   private final BegunNumbers numbers = new BegunNumbers((_, callback) -> reads.add(callback));
-  private final BatchSender sender = new BatchSender(PRODUCER_ID, EPOCH, false, "topic", 0);
+  private final BatchSender sender = new BatchSender(PRODUCER_ID, EPOCH, false, "topic", 0, 0);
 
   @Test
   void discardsReadThatLaterAdditionOvertakes() {

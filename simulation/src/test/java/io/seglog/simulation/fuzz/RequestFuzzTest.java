@@ -31,6 +31,7 @@ import io.seglog.protocol.message.LoadGroupRequest;
 import io.seglog.protocol.message.MeasureBrokersRequest;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeWatchRequest;
+import io.seglog.protocol.message.ReadLeasedIdRequest;
 import io.seglog.protocol.message.RecoverShardRequest;
 import io.seglog.protocol.message.RegisterParticipantsRequest;
 import io.seglog.protocol.message.ReportSlowLinkRequest;
@@ -80,6 +81,7 @@ class RequestFuzzTest extends FuzzTestBase {
               MessageType.ANNOUNCE_TRANSACTIONAL_ID, TransactionalIdNotice.getDefaultInstance()),
           Map.entry(
               MessageType.LIST_LOCAL_TRANSACTIONS, ListTransactionsRequest.getDefaultInstance()),
+          Map.entry(MessageType.READ_LEASED_ID, ReadLeasedIdRequest.getDefaultInstance()),
           Map.entry(MessageType.PING_TRANSACTION_LISTER, Empty.getDefaultInstance()),
           Map.entry(MessageType.RESUME_LINK, ResumeLinkRequest.getDefaultInstance()),
           Map.entry(MessageType.COMPARE_SEGMENTS, CompareSegmentsRequest.getDefaultInstance()),
