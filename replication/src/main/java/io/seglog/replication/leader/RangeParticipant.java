@@ -279,9 +279,12 @@ final class RangeParticipant {
 
   /** Looks up the producer id under which {@code batch} is stored if it has {@code number}. */
   private @Nullable OpenTransaction findOpenTransaction(BatchView batch, long number) {
-    return openByProducer.get(
-        TransactionNumbers.computeProducerId(
-            TransactionNumbers.getHash(batch.getProducerId()), number));
+    return openByProducer.get(computeStoredId(batch, number));
+  }
+
+  private static long computeStoredId(BatchView batch, long number) {
+    return TransactionNumbers.computeProducerId(
+        TransactionNumbers.getHash(batch.getProducerId()), number);
   }
 
   private BatchSender describeSender(BatchView batch, AppendOptions options) {
@@ -337,8 +340,12 @@ final class RangeParticipant {
       AppendOptions options,
       AppendListener listener,
       int tag) {
+    boolean mayLackSequence =
+        range.getTopicFirstEpoch() > 0
+            && table.findTransaction(computeStoredId(batch, begun.number())) == null;
     Failure refusal =
-        TransactionValidator.validateOrigin(batch, options.minTransactionNumber(), begun);
+        TransactionValidator.validateOrigin(
+            batch, options.minTransactionNumber(), begun, mayLackSequence);
     if (refusal != null) {
       listener.onAppendFailed(tag, refusal);
       return true;

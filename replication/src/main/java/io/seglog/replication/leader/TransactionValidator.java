@@ -54,23 +54,26 @@ final class TransactionValidator {
   }
 
   /**
-   * Refuses a version 1 batch that an aborted transaction of its epoch may have sent. A producer
-   * gives up batches only at an abort, so a batch that it repeats after this refusal is a later
-   * one.
+   * Refuses a version 1 batch that an earlier transaction of its epoch may have sent, unless its
+   * sequence can show that. A batch that the producer repeats after this refusal is a later one.
    *
    * @param minNumber see {@link io.seglog.replication.AppendOptions#minTransactionNumber}
+   * @param mayLackSequence whether the producer's earlier batches may be in a deleted topic
    */
-  static @Nullable Failure validateOrigin(BatchView batch, long minNumber, BegunNumber begun) {
+  static @Nullable Failure validateOrigin(
+      BatchView batch, long minNumber, BegunNumber begun, boolean mayLackSequence) {
     long epochNumber =
         TransactionNumbers.computeNumber(batch.getProducerId(), batch.getProducerEpoch());
-    return Math.max(epochNumber, minNumber) >= begun.abortEndNumber()
+    // A producer gives up batches, and reuses their sequences, only at an abort.
+    long requiredNumber = mayLackSequence ? begun.number() : begun.abortEndNumber();
+    return Math.max(epochNumber, minNumber) >= requiredNumber
         ? null
         : createFailure(
                 ErrorCode.INVALID_TRANSACTION_STATE,
                 batch,
-                "the batch may be of an aborted transaction")
+                "the batch may be of an earlier transaction")
             .toBuilder()
-            .setMinTransactionNumber(begun.abortEndNumber())
+            .setMinTransactionNumber(requiredNumber)
             .build();
   }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.seglog.protocol.Isolation;
 import io.seglog.protocol.TransactionNumbers;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.runtime.config.Settings;
 import io.seglog.simulation.SimulatedKafkaClient;
@@ -74,6 +75,25 @@ final class LateBatchTest {
 
     assertThat(producer.endTransaction(true)).isEqualTo(NONE);
     probe.verifyCommittedValues(List.of("first", "repeated"));
+  }
+
+  @Test
+  void committedBatchDoesNotJoinNextTransactionInRecreatedTopic() {
+    ApiMessage late = producer.createProduceRequest(TOPIC, "first");
+    assertThat(producer.sendValue(TOPIC, "first")).isEqualTo(NONE);
+    assertThat(producer.sendValue(TOPIC, "second")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    probe.<Empty>callAdmin((admin, done) -> admin.deleteTopic(TOPIC, done));
+    var recreated = new RangeProbe(cluster, TOPIC, Map.of());
+    assertThat(producer.addPartition(TOPIC)).isEqualTo(NONE);
+
+    cluster
+        .connect(recreated.getLeader(), SimulatedKafkaClient.JAVA)
+        .callApi(late, producer.getProduceVersion());
+
+    assertThat(producer.produceValue(TOPIC, "third")).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
+    recreated.verifyCommittedValues(List.of("third"));
   }
 
   /** A client that keeps its connection after a timeout can have two late attempts on it. */

@@ -93,7 +93,7 @@ final class ParticipantMutationTest {
         createMutation(
             BATCHES + "abortedBatchesDoNotFollowEqualBatchOfNextTransaction",
             "leader/TransactionValidator",
-            ">= begun.abortEndNumber()",
+            ">= requiredNumber",
             ">= 0"),
         createMutation(
             BATCHES + "refusesVersion2BatchOfCommittedTransactionInRangeThatItHasNotWritten",
