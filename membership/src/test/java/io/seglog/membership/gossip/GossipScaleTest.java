@@ -54,6 +54,39 @@ class GossipScaleTest {
     assertThat(cluster.sumMetric("gossip_refutations")).as("false suspicions").isZero();
   }
 
+  @Test
+  void spreadsFalseSuspicionInFewDatagrams() {
+    startBrokers();
+    cluster.runSeconds(20);
+    long idleCount = countDatagrams(() -> cluster.runSeconds(20));
+    int pauseCount = 10;
+
+    long totalCount =
+        countDatagrams(
+            () -> cluster.nodes.subList(0, pauseCount).forEach(this::pauseUntilSuspected));
+
+    // Five each for the suspicion and its refutation, and the probes of the paused broker.
+    assertThat((double) (totalCount - idleCount) / pauseCount / BROKER_COUNT).isLessThan(12);
+  }
+
+  /** Takes 2 s. */
+  private void pauseUntilSuspected(GossipNode pausedNode) {
+    pausedNode.machine.getProcess().setPaused(true);
+    Duration suspicionDelay =
+        cluster.awaitAll(
+            node -> node.equals(pausedNode) || node.getMetric("members_unreachable") == 1);
+    pausedNode.machine.getProcess().setPaused(false);
+    Duration refutationDelay = cluster.awaitAll(node -> node.getMetric("members_unreachable") == 0);
+    assertThat(refutationDelay).isLessThan(Duration.ofMillis(200));
+    cluster.simulator.runFor(Duration.ofSeconds(2).minus(suspicionDelay).minus(refutationDelay));
+  }
+
+  private long countDatagrams(Runnable action) {
+    long initialCount = cluster.sumMetric("gossip_sent_datagrams");
+    action.run();
+    return cluster.sumMetric("gossip_sent_datagrams") - initialCount;
+  }
+
   private record Measurement(long millis, long bytesPerSecond) {}
 
   private void startBrokers() {

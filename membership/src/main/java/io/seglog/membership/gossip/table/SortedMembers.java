@@ -42,6 +42,15 @@ final class SortedMembers {
     return snapshot;
   }
 
+  /** {@code brokerId} must be present. */
+  synchronized int getIndex(int brokerId) {
+    return Arrays.binarySearch(brokerIds, 0, size, brokerId);
+  }
+
+  synchronized int getBrokerId(int index) {
+    return brokerIds[index];
+  }
+
   private void moveTail(int sourceIndex, int targetIndex) {
     System.arraycopy(brokerIds, sourceIndex, brokerIds, targetIndex, size - sourceIndex);
     System.arraycopy(members, sourceIndex, members, targetIndex, size - sourceIndex);

@@ -2,39 +2,38 @@ package io.seglog.membership.gossip.transport;
 
 import io.seglog.membership.gossip.table.MemberTable;
 import io.seglog.membership.gossip.table.SettingTable;
+import io.seglog.membership.gossip.transport.RumorQueue.Stage;
 import io.seglog.protocol.message.ClusterSetting;
 import io.seglog.protocol.message.GossipDatagram;
+import io.seglog.protocol.message.GossipDatagram.Kind;
 import io.seglog.protocol.message.GossipState;
 import io.seglog.protocol.message.LostStorage;
 import io.seglog.protocol.message.MemberRecord;
 import io.seglog.protocol.message.MemberSuspicion;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
-import io.seglog.runtime.EventLoop;
 import io.seglog.runtime.loop.CoalescedTask;
-import java.util.concurrent.TimeUnit;
+import java.util.Collection;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sends pending rumors to random members: one round per tick, and a bounded number of immediate
- * rounds for urgent rumors. The datagram rate is therefore independent of the cluster size.
+ * Sends each new rumor once along the {@link RumorGraph}: in one round per tick, and in a bounded
+ * number of immediate rounds if it is urgent. The datagram rate is therefore independent of the
+ * cluster size. The next probes repeat the rumor, which covers lost datagrams and failed senders.
  */
 public final class Disseminator {
-  private static final int FANOUT = 3;
-  private static final int URGENT_FANOUT = 5;
   private static final int MAX_URGENT_ROUNDS_PER_TICK = 3;
 
-  /** One urgent round per member misses about 1% of members, who should not wait for a tick. */
-  private static final long URGENT_REPEAT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** With this part of the members unreachable, some member may have no live sender. */
+  private static final int MIN_UNREACHABLE_SHARE_DIVISOR = 20;
 
-  /** With ln(N) + c transmissions per member, a rumor misses some member with probability e^-c. */
-  private static final int EXTRA_TRANSMISSION_COUNT = 4;
+  private static final int RANDOM_FANOUT = 3;
 
   private final int localId;
   private final MemberTable table;
   private final GossipSender sender;
   private final RandomGenerator random;
-  private final EventLoop eventLoop;
   private final CoalescedTask urgentRound;
   private final RumorQueue<MemberTable.StorageKey, LostStorage> lostStorages =
       new RumorQueue<>(256);
@@ -44,14 +43,16 @@ public final class Disseminator {
   private final RumorQueue<String, ClusterSetting> settings = new RumorQueue<>(64);
   private int urgentRoundCount;
 
+  /** The rumors that the probes of this tick carry. */
+  private @Nullable GossipState repeatedState;
+
   public Disseminator(
       int localId, MemberTable table, GossipSender sender, Environment environment) {
     this.localId = localId;
     this.table = table;
     this.sender = sender;
     random = environment.random();
-    eventLoop = environment.eventLoop();
-    urgentRound = new CoalescedTask(eventLoop, this::sendUrgentRound);
+    urgentRound = new CoalescedTask(environment.eventLoop(), this::sendUrgentRound);
   }
 
   public void spreadLostStorage(LostStorage lostStorage) {
@@ -84,47 +85,70 @@ public final class Disseminator {
 
   public void handleTick() {
     urgentRoundCount = 0;
-    sendRound(FANOUT);
+    sendRound();
+    repeatedState = hasRumors(Stage.REPEATED) ? takeRumors(Stage.REPEATED) : null;
+    if (repeatedState != null
+        && table.getUnreachableIds().getSize() > table.getSize() / MIN_UNREACHABLE_SHARE_DIVISOR) {
+      sendState(repeatedState, table.getAliveIds().sampleIds(RANDOM_FANOUT, random));
+    }
+  }
+
+  /** Adds the rumors that are due for repetition to a PING or ACK that has no state. */
+  public void addRepeatedRumors(GossipDatagram.Builder datagram) {
+    if (repeatedState != null
+        && (datagram.getKind() == Kind.PING || datagram.getKind() == Kind.ACK)
+        && !datagram.hasState()
+        && repeatedState.getSerializedSize() <= computeBudgetBytes()) {
+      datagram.setState(repeatedState);
+    }
   }
 
   private void sendUrgentRound() {
     if (urgentRoundCount < MAX_URGENT_ROUNDS_PER_TICK) {
       urgentRoundCount++;
-      sendRound(URGENT_FANOUT);
-      if (urgentRoundCount == 1) {
-        eventLoop.schedule(URGENT_REPEAT_DELAY_NANOS, urgentRound::requestRun);
+      sendRound();
+      if (hasRumors(Stage.NEW)) {
+        urgentRound.requestRun();
       }
     }
   }
 
-  private void sendRound(int fanout) {
-    if (table.getAliveIds().getSize() == 0
-        || (lostStorages.isEmpty()
-            && shards.isEmpty()
-            && suspicions.isEmpty()
-            && members.isEmpty()
-            && settings.isEmpty())) {
+  private void sendRound() {
+    if (table.getAliveIds().getSize() == 0 || !hasRumors(Stage.NEW)) {
       return;
     }
-    var datagram = GossipDatagram.newBuilder().setState(takeRumors());
-    for (int brokerId : table.getAliveIds().sampleIds(fanout, random)) {
+    sendState(takeRumors(Stage.NEW), RumorGraph.selectReceiverIds(localId, table, random));
+  }
+
+  private void sendState(GossipState state, Collection<Integer> receiverIds) {
+    var datagram = GossipDatagram.newBuilder().setState(state);
+    for (int brokerId : receiverIds) {
       sender.sendDatagram(table.getEntry(brokerId).getAddress(), datagram);
     }
   }
 
-  private GossipState takeRumors() {
-    int maxRoundCount =
-        (int) Math.ceil((Math.log(table.getSize()) + EXTRA_TRANSMISSION_COUNT) / FANOUT);
-    int budgetBytes =
-        GossipCodec.MAX_DATAGRAM_BYTES
-            - GossipCodec.MAX_OVERHEAD_BYTES
-            - table.getEntry(localId).toRecord().getSerializedSize();
+  private boolean hasRumors(Stage stage) {
+    return lostStorages.hasRumors(stage)
+        || shards.hasRumors(stage)
+        || suspicions.hasRumors(stage)
+        || members.hasRumors(stage)
+        || settings.hasRumors(stage);
+  }
+
+  private int computeBudgetBytes() {
+    return GossipCodec.MAX_DATAGRAM_BYTES
+        - GossipCodec.MAX_OVERHEAD_BYTES
+        - table.getEntry(localId).toRecord().getSerializedSize();
+  }
+
+  private GossipState takeRumors(Stage stage) {
+    int budgetBytes = computeBudgetBytes();
     GossipState.Builder state = GossipState.newBuilder();
-    budgetBytes = lostStorages.takeRumors(budgetBytes, maxRoundCount, state::addLostStorages);
-    budgetBytes = shards.takeRumors(budgetBytes, maxRoundCount, state::addShards);
-    budgetBytes = suspicions.takeRumors(budgetBytes, maxRoundCount, state::addSuspicions);
-    budgetBytes = members.takeRumors(budgetBytes, maxRoundCount, state::addMembers);
-    settings.takeRumors(budgetBytes, maxRoundCount, state::addSettings);
+    budgetBytes = lostStorages.takeRumors(stage, budgetBytes, state::addLostStorages);
+    budgetBytes = shards.takeRumors(stage, budgetBytes, state::addShards);
+    budgetBytes = suspicions.takeRumors(stage, budgetBytes, state::addSuspicions);
+    budgetBytes = members.takeRumors(stage, budgetBytes, state::addMembers);
+    settings.takeRumors(stage, budgetBytes, state::addSettings);
     return state.build();
   }
 }

@@ -14,6 +14,14 @@ import java.util.function.Consumer;
  * first. Overflow drops the most sent, which {@code StateSynchronizer} then delivers in bulk.
  */
 final class RumorQueue<K, T extends MessageLite> {
+  enum Stage {
+    NEW,
+    REPEATED
+  }
+
+  /** The first round, and one repetition per tick. Two reach each neighbor on the probes' ring. */
+  private static final int MAX_ROUND_COUNT = 1 + 4;
+
   private final int capacity;
 
   /** Element i holds the rumors that were sent in i rounds, oldest first. */
@@ -25,8 +33,9 @@ final class RumorQueue<K, T extends MessageLite> {
     this.capacity = capacity;
   }
 
-  boolean isEmpty() {
-    return size == 0;
+  boolean hasRumors(Stage stage) {
+    int newCount = size == 0 ? 0 : rumorsByRoundCount.getFirst().size();
+    return stage == Stage.NEW ? newCount > 0 : size > newCount;
   }
 
   void addRumor(K key, T rumor) {
@@ -44,14 +53,16 @@ final class RumorQueue<K, T extends MessageLite> {
   }
 
   /**
-   * Passes the rumors of one round to {@code output}, and drops those that have then been sent in
-   * {@code maxRoundCount} rounds. Returns the unused part of {@code budgetBytes}.
+   * Passes the rumors of one round to {@code output}, and drops those that have then had their last
+   * round. Returns the unused part of {@code budgetBytes}.
    */
-  int takeRumors(int budgetBytes, int maxRoundCount, Consumer<T> output) {
+  int takeRumors(Stage stage, int budgetBytes, Consumer<T> output) {
     record SentRumor<K, T>(int roundCount, K key, T rumor) {}
     List<SentRumor<K, T>> sentRumors = new ArrayList<>();
     int remainingBytes = budgetBytes;
-    for (int roundCount = 0; roundCount < rumorsByRoundCount.size(); roundCount++) {
+    int endRoundCount =
+        Math.min(rumorsByRoundCount.size(), stage == Stage.NEW ? 1 : MAX_ROUND_COUNT);
+    for (int roundCount = stage == Stage.NEW ? 0 : 1; roundCount < endRoundCount; roundCount++) {
       SequencedMap<K, T> rumors = rumorsByRoundCount.get(roundCount);
       while (!rumors.isEmpty()
           && computeSizeBytes(rumors.lastEntry().getValue()) <= remainingBytes) {
@@ -63,7 +74,7 @@ final class RumorQueue<K, T extends MessageLite> {
     }
     for (SentRumor<K, T> sent : sentRumors.reversed()) {
       output.accept(sent.rumor());
-      if (sent.roundCount() < maxRoundCount) {
+      if (sent.roundCount() < MAX_ROUND_COUNT) {
         insertRumor(sent.roundCount(), sent.key(), sent.rumor());
       }
     }
