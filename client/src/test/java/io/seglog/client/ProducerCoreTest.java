@@ -101,22 +101,32 @@ class ProducerCoreTest {
     assertThat(cluster.readTimestamps()).containsExactly(0L, 1L, 2L);
   }
 
+  /** After an election, a deferrable lookup would wait behind those of all consumers. */
   @Test
-  void defersOnlyLookupsThatFollowUnansweredOne() throws IOException {
+  void keepsPriorityOfLookupThatFollowsUnansweredOne() throws IOException {
     startProducer(1, ProducerConfig.DEFAULT);
     cluster.shardAvailable = false;
     sendRecord(ScriptedCluster.TOPIC, 10);
     cluster.simulator.runFor(Duration.ofSeconds(10));
     cluster.shardAvailable = true;
     awaitResults();
-    assertThat(cluster.operations.getFirst().getDeferrable()).isFalse();
-    assertThat(cluster.operations.getLast().getDeferrable()).isTrue();
 
-    cluster.simulator.runFor(Duration.ofMinutes(3));
+    assertThat(cluster.operations).hasSizeGreaterThan(1).noneMatch(each -> each.getDeferrable());
+  }
+
+  @Test
+  void keyedRecordOfTopicInUseWaitsForNoLookup() throws IOException {
+    startProducer(1, ProducerConfig.DEFAULT);
     sendAndAwait();
-    cluster.simulator.runFor(Duration.ofSeconds(1));
+    for (int round = 0; round < 10; round++) {
+      cluster.simulator.runFor(Duration.ofSeconds(45));
+      cluster.shardAvailable = false;
+      long id = sendRecord(ProducerRecord.of(ScriptedCluster.TOPIC, new byte[1], new byte[1]));
+      cluster.simulator.runFor(Duration.ofMillis(100));
+      cluster.shardAvailable = true;
 
-    assertThat(cluster.operations.getLast().getDeferrable()).isFalse();
+      assertThat(resultsById).containsKey(id);
+    }
   }
 
   @Test

@@ -33,13 +33,6 @@ public final class TopicRoutes {
   private final Set<Integer> unreachableLeaderIds = new TreeSet<>();
   private @Nullable TopicInfo topic;
   private boolean deferrable;
-
-  /**
-   * When an outage ends, all topics that it stopped are looked up at once. Those lookups are
-   * deferrable, so that clients which the outage did not affect do not wait behind them.
-   */
-  private boolean lastLookupUnanswered;
-
   private boolean lookupRequested;
   private boolean lookupRunning;
   private long nextLookupNanos;
@@ -147,11 +140,10 @@ public final class TopicRoutes {
             Operation.newBuilder()
                 .setLookupTopic(lookup)
                 .setWaitsForBacklog(waitsForBacklog)
-                .setDeferrable(deferrable || (waitsForBacklog && lastLookupUnanswered)),
+                .setDeferrable(deferrable),
             lookupTimeoutNanos,
             response -> {
               lookupRunning = false;
-              lastLookupUnanswered = !isAnswered(response);
               scheduleRequestedLookup();
               Result<TopicInfo> result = applyResponse(response);
               callbacks.forEach(callback -> callback.accept(result));

@@ -145,6 +145,7 @@ public final class ProducerCore implements AutoCloseable {
         topicsByName.remove(topic.topicName);
         topic.unregisterRoutes();
       } else {
+        topic.expireRangeCount();
         checks.add(new ScheduledCheck(topic, sweepCount));
       }
     }

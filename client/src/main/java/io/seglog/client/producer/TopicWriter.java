@@ -54,6 +54,9 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   /** Whether no lookup has been answered since the last sweep. */
   private boolean lookupDue;
 
+  /** Whether a record has found the ranges known since the last sweep. */
+  private boolean isReused;
+
   /** While {@code lookupDue}, the time at which it was set, or of the last record since then. */
   private long lookupDueNanos;
 
@@ -67,7 +70,8 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   }
 
   void addRecord(PendingRecord record) {
-    boolean needsLookup = lookupDue && !context.unavailableShards().containsShard(shardId);
+    isReused |= !ranges.isEmpty();
+    boolean needsLookup = needsLookup();
     if (needsLookup && getNanoTime() - lookupDueNanos > MAX_LOOKUP_DELAY_NANOS) {
       startRangeCountTimer();
     }
@@ -81,19 +85,29 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
       unroutedRecords.add(record);
       lookUpUnroutedRecords();
     }
-    // The first record after each sweep or outage triggers a lookup, which finds added ranges.
-    if (idleSweepCount > 0 || needsLookup) {
-      idleSweepCount = 0;
+    idleSweepCount = 0;
+    if (needsLookup) {
       startLookup();
     }
   }
 
-  /** Returns how many consecutive calls have found the topic unused and without records. */
-  int countIdleSweeps() {
+  /**
+   * Makes the range count outdated. A topic that is in use is looked up at once, so that its next
+   * record does not wait for the shard. Any other costs no lookup until that record.
+   */
+  void expireRangeCount() {
     if (!lookupDue) {
       lookupDue = true;
       lookupDueNanos = getNanoTime();
     }
+    if (isReused && needsLookup()) {
+      startLookup();
+    }
+    isReused = false;
+  }
+
+  /** Returns how many consecutive calls have found the topic unused and without records. */
+  int countIdleSweeps() {
     boolean empty = isEmpty() && ranges.stream().allMatch(RangeWriter::isEmpty);
     idleSweepCount = empty ? idleSweepCount + 1 : 1;
     return idleSweepCount - 1;
@@ -155,6 +169,10 @@ final class TopicWriter extends ExpiryMonitor.RecordQueue {
   void expireFirst() {
     failFirstRecord(
         context.expiryMonitor().createExpiryFailure(/* possiblyStored= */ false, lookupFailure));
+  }
+
+  private boolean needsLookup() {
+    return lookupDue && !context.unavailableShards().containsShard(shardId);
   }
 
   private long getNanoTime() {
