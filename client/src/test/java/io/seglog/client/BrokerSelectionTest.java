@@ -6,6 +6,7 @@ import io.seglog.client.common.ClientConfig;
 import io.seglog.client.common.ClientContext;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
+import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.LookupTopic;
 import io.seglog.protocol.message.Operation;
@@ -19,7 +20,9 @@ import io.seglog.runtime.simulated.Simulator;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +33,7 @@ class BrokerSelectionTest {
   private static final int SEED_COUNT = 10;
 
   private final List<SimulatedMachine> machines = new ArrayList<>();
+  private final OperationResult.Builder lookupResult = OperationResult.newBuilder();
   private int lastAnsweringId;
 
   @ParameterizedTest
@@ -50,6 +54,33 @@ class BrokerSelectionTest {
     }
   }
 
+  @Test
+  void clientsWithManyLookupsLeaveSharedBootstrapBroker() throws IOException {
+    var simulator = new Simulator(1);
+    startCluster(simulator);
+    for (int brokerId = 1; brokerId <= 20; brokerId++) {
+      lookupResult.addBrokers(
+          BrokerInfo.newBuilder()
+              .setBrokerId(brokerId)
+              .setHost("broker" + brokerId)
+              .setPort(1)
+              .setDatacenter("dc" + brokerId % 2));
+    }
+    var answeringIds = new HashSet<Integer>();
+    for (int index = 0; index < 20; index++) {
+      var client =
+          new ClientContext(
+              simulator.createEnvironment("client" + index),
+              ClientConfig.of("broker0:1").withDatacenter("dc1"));
+      for (int count = 0; count < 50; count++) {
+        measureLookup(simulator, client);
+      }
+      answeringIds.add(lastAnsweringId);
+    }
+
+    assertThat(answeringIds).hasSizeGreaterThan(4).allMatch(brokerId -> brokerId % 2 == 1);
+  }
+
   private ClientContext startCluster(Simulator simulator) throws IOException {
     machines.clear();
     var addresses = new ArrayList<String>();
@@ -64,7 +95,7 @@ class BrokerSelectionTest {
           ClientMethods.METADATA,
           call -> {
             lastAnsweringId = brokerId;
-            call.sendResponse(OperationResult.getDefaultInstance());
+            call.sendResponse(lookupResult.build());
           });
       environment
           .network()

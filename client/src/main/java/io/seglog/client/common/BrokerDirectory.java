@@ -45,6 +45,16 @@ public final class BrokerDirectory {
         .toList();
   }
 
+  /** Returns the addresses of the known brokers in {@code datacenter}, or of all if it has none. */
+  List<Address> listNearestAddresses(String datacenter) {
+    List<BrokerInfo> localBrokers =
+        brokersById.values().stream()
+            .filter(broker -> broker.getDatacenter().equals(datacenter))
+            .toList();
+    return (localBrokers.isEmpty() ? brokersById.values() : localBrokers)
+        .stream().map(BrokerDirectory::getAddress).toList();
+  }
+
   /** Returns a live view of all addresses, which is never empty. */
   List<Address> getAddresses() {
     return addresses;

@@ -45,7 +45,9 @@ public final class ClientContext implements AutoCloseable {
     falseTimeouts = new DecayingCounter(environment.clock(), TIMEOUT_HALF_LIFE);
     brokers = new BrokerDirectory(config.bootstrapAddresses());
     callLinks = new LinkPool<>(endpoint -> new BrokerLink(this, endpoint));
-    controlClient = new ControlClient(environment, brokers, callLinks, this::hasRecentTimeout);
+    controlClient =
+        new ControlClient(
+            environment, brokers, callLinks, config.datacenter(), this::hasRecentTimeout);
     rpc.registerMessage(
         MessageType.BROKER_INFO,
         (_, payload) -> brokers.addBroker(Frames.readMessage(payload, BrokerInfo.parser())));

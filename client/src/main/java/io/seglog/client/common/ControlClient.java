@@ -29,13 +29,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends idempotent requests that the control loop of any broker can answer, and retries them on
- * other brokers until a timeout. It keeps to one broker unless that one fails or is busy. All
- * retries share the same few other brokers, so connections do not grow with the failed requests.
+ * other brokers until a timeout. It keeps to one broker unless that one fails or is busy, or is its
+ * bootstrap broker and has served many lookups. All retries share the same few other brokers, so
+ * connections do not grow with the failed requests.
  */
 public final class ControlClient {
 
   /** Requests overflow to the next broker when a link has this many pending. */
   private static final int BUSY_CALL_COUNT = 512;
+
+  /** A client with fewer lookups is not worth another connection. */
+  private static final int LOOKUP_COUNT_BEFORE_MOVE = 32;
 
   private static final int MAX_CANDIDATE_COUNT = 16;
   private static final long MAX_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -60,6 +64,9 @@ public final class ControlClient {
   private final LinkPool<BrokerLink> links;
   private final AttemptWindow window;
   private final BooleanSupplier hasRecentTimeout;
+  private final String datacenter;
+  private int lookupCount;
+  private boolean hasMoved;
   private long nextConnectNanos;
   private boolean isConnectUnanswered;
   private int preferredIndex;
@@ -71,7 +78,9 @@ public final class ControlClient {
       Environment environment,
       BrokerDirectory brokers,
       LinkPool<BrokerLink> links,
+      String datacenter,
       BooleanSupplier hasRecentTimeout) {
+    this.datacenter = datacenter;
     this.hasRecentTimeout = hasRecentTimeout;
     nextConnectNanos = environment.clock().getNanoTime();
     nextFallbackNanos = nextConnectNanos;
@@ -95,6 +104,11 @@ public final class ControlClient {
         result -> {
           if (result.isSuccess()) {
             result.getValue().getBrokersList().forEach(brokers::addBroker);
+            if (!hasMoved
+                && operation.hasLookupTopic()
+                && ++lookupCount % LOOKUP_COUNT_BEFORE_MOVE == 0) {
+              moveToKnownBroker();
+            }
           }
           callback.accept(result);
         });
@@ -146,6 +160,30 @@ public final class ControlClient {
 
   void close() {
     closed = true;
+  }
+
+  /**
+   * All clients of a cluster tend to have the same few bootstrap brokers, which their lookups would
+   * saturate after a failure. The move takes effect only once the new broker has answered.
+   */
+  private void moveToKnownBroker() {
+    List<Address> candidates = brokers.listNearestAddresses(datacenter);
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Address address = candidates.get(environment.random().nextInt(candidates.size()));
+    Runnable move =
+        () -> {
+          int index = brokers.getAddresses().indexOf(address);
+          if (index >= 0 && !hasMoved) {
+            hasMoved = true;
+            setPreferredIndex(index);
+          }
+        };
+    BrokerLink link = links.getLink(Endpoint.ofControlLoop(address));
+    if (link.getOutage() == null && !link.tryConnect(move) && link.hasAnswered()) {
+      move.run();
+    }
   }
 
   private BrokerLink getLink(int index) {
