@@ -30,6 +30,7 @@ public final class Leader {
   private final ReplyWatermark ownReadRounds = new ReplyWatermark();
   private final ReadQuorum readQuorum;
   private long elapsedTicks;
+  private long ticksWithoutQuorum;
   private long startedReadRound;
   private long confirmedReadRound;
   private boolean readRoundRequested;
@@ -167,8 +168,8 @@ public final class Leader {
   }
 
   /** Implements check-quorum. */
-  boolean hasLostQuorum() {
-    return elapsedTicks >= RaftTimeouts.UNREACHABLE_TICKS && !local.isQuorumReachable();
+  boolean hasLostQuorum(int timeoutFactor) {
+    return ticksWithoutQuorum > (long) (timeoutFactor - 1) * RaftTimeouts.UNREACHABLE_TICKS;
   }
 
   /**
@@ -197,6 +198,8 @@ public final class Leader {
 
   void onTick(boolean isHeartbeatTick) {
     elapsedTicks++;
+    boolean hasQuorum = elapsedTicks < RaftTimeouts.UNREACHABLE_TICKS || local.isQuorumReachable();
+    ticksWithoutQuorum = hasQuorum ? 0 : ticksWithoutQuorum + 1;
     readQuorum.onTick();
     replicatorsByMember.values().forEach(Replicator::onTick);
     if (isHeartbeatTick) {

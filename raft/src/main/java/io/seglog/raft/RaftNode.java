@@ -37,6 +37,7 @@ public final class RaftNode {
   private @Nullable Follower follower;
   private boolean compacting;
   private boolean lowMemory;
+  private int quorumTimeoutFactor = 1;
 
   /** The log's end at the last compaction. A later entry is durable only after that snapshot. */
   private long lastIndexAtCompaction;
@@ -166,6 +167,11 @@ public final class RaftNode {
     this.lowMemory = lowMemory;
   }
 
+  /** Multiplies the silence of a majority after which a leader steps down. */
+  public void setQuorumTimeoutFactor(int factor) {
+    quorumTimeoutFactor = factor;
+  }
+
   /** Returns the encoded size of the stored snapshot. */
   public long getSnapshotBytes() {
     return local.storage.getSnapshotBytes();
@@ -187,7 +193,7 @@ public final class RaftNode {
     repairLog(fetcher::onTick);
     if (leader != null) {
       leader.onTick(tickNumber % RaftTimeouts.HEARTBEAT_TICKS == 0);
-      if (leader.hasLostQuorum()) {
+      if (leader.hasLostQuorum(quorumTimeoutFactor)) {
         local.driver.countEvent(RaftEvent.QUORUM_LOSSES);
         leader = null;
       }

@@ -35,6 +35,17 @@ class ElectionTest {
     assertThat(group.getMember('A').isLeader()).isFalse();
   }
 
+  @Test
+  void quorumTimeoutFactorDelaysStepDown() {
+    group.getMember('A').node.setQuorumTimeoutFactor(2);
+    group.runTicks("A", 2 * RaftTimeouts.UNREACHABLE_TICKS - 1);
+    assertThat(group.getMember('A').isLeader()).isTrue();
+
+    group.runTicks("A", 1);
+
+    assertThat(group.getMember('A').isLeader()).isFalse();
+  }
+
   @ParameterizedTest(name = "hungMember={0}")
   @ValueSource(chars = {'B', 'C'})
   void voteCountsOnlyOnceItIsDurable(char hungMember) {

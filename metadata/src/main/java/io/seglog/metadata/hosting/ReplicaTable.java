@@ -237,12 +237,15 @@ final class ReplicaTable implements RaftStore.Owner {
       discardOrphan(shardId);
     }
     // An election would add to the congestion that made the leader late.
-    boolean isFollowerTick = tick % context.membership().getFailoverSlowdown() == 0;
+    int slowdown = context.membership().getFailoverSlowdown();
+    boolean isFollowerTick = tick % slowdown == 0;
     boolean lowMemory = estimatePeakLogBytes() > factory.computeLogBudgetBytes();
     for (ShardReplica<?> replica : getReplicas()) {
       replica.updateNode(node -> {
         node.setLowPriority(lowPriority);
         node.setLowMemory(lowMemory);
+        // A leader that gave up before its followers would leave the shard to a slow election.
+        node.setQuorumTimeoutFactor(slowdown);
         if (isFollowerTick || node.isLeader()) {
           node.onTick(tick);
         }
