@@ -91,6 +91,9 @@ final class RangeLeaderStateMachine extends RangeView {
   private boolean leading;
   private boolean rollPending;
 
+  /** Whether the last seal failed appends, whose successors must be refused too. */
+  private boolean hasFailedAppends;
+
   /** The activity whose {@code transitionCount} includes this range. */
   private @Nullable ShardActivity countingActivity;
 
@@ -307,7 +310,7 @@ final class RangeLeaderStateMachine extends RangeView {
       return;
     }
     prioritizeSeal();
-    if (refusal != null) {
+    if (refusal != null && !mayAwaitSeal()) {
       listener.onAppendFailed(tag, refusal);
       return;
     }
@@ -344,6 +347,14 @@ final class RangeLeaderStateMachine extends RangeView {
     if (sealProposal != null) {
       sealProposal.markAwaited();
     }
+  }
+
+  /**
+   * Returns whether an append waits although the segment has lost its quorum. A refusal would cost
+   * the client a lookup and a request to a follower, which is probably the broker that is silent.
+   */
+  private boolean mayAwaitSeal() {
+    return sealProposal != null && !hasFailedAppends && sealProposal.isExpectedToSucceed();
   }
 
   /** Expires waiting requests. Returns whether this range needs the next tick too. */
@@ -414,6 +425,7 @@ final class RangeLeaderStateMachine extends RangeView {
       context.counters().leaderSeals.increment();
       ActiveSegment frozen = requireNonNull(segment);
       boolean failsAppends = frozen.hasPendingAppends();
+      hasFailedAppends = failsAppends;
       proposeEnd(frozen.freezeEnd(), urgent || failsAppends);
       if (failsAppends) {
         // The successor would refuse these as out of order, which is not a retryable error.
@@ -435,20 +447,24 @@ final class RangeLeaderStateMachine extends RangeView {
     rollPending = true;
     updateTransitionCount();
     int epoch = getState().getEpoch();
-    refreshState(result -> {
-      rollPending = false;
-      updateTransitionCount();
-      if (result.isFailure() || getState().getEpoch() != epoch) {
-        return;
-      }
-      if (phase == Phase.WRITING) {
-        context.counters().plannedRolls.increment();
-        rollTarget = target;
-        startRoll();
-      } else if (phase == Phase.IDLE) {
-        proposeWithoutSeal(queue.hasAppends());
-      }
-    });
+    // The deferrable reads pace the seals, which would otherwise crowd out those of recoveries.
+    boolean deferrable = !activity.wasRecentlyWritten(context.getNanoTime());
+    refreshState(
+        deferrable,
+        result -> {
+          rollPending = false;
+          updateTransitionCount();
+          if (result.isFailure() || getState().getEpoch() != epoch) {
+            return;
+          }
+          if (phase == Phase.WRITING) {
+            context.counters().plannedRolls.increment();
+            rollTarget = target;
+            startRoll();
+          } else if (phase == Phase.IDLE) {
+            proposeWithoutSeal(queue.hasAppends());
+          }
+        });
     return true;
   }
 
@@ -469,11 +485,16 @@ final class RangeLeaderStateMachine extends RangeView {
 
   /** Reads the range from its shard and applies what has changed, then runs {@code callback}. */
   void refreshState(Consumer<Result<RangeState>> callback) {
+    refreshState(/* deferrable= */ false, callback);
+  }
+
+  void refreshState(boolean deferrable, Consumer<Result<RangeState>> callback) {
     ShardReadTracker.Read read = shardReads.beginRead();
     context
         .shard()
         .getRange(
             getRangeId(),
+            deferrable,
             result -> {
               if (phase == Phase.IDLE || isCommitting()) {
                 if (result.isSuccess()) {

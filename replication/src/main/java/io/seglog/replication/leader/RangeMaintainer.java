@@ -288,7 +288,7 @@ final class RangeMaintainer {
       if (task.changeUnread) {
         readChange(task);
       } else {
-        range.refreshState(_ -> {});
+        range.refreshState(/* deferrable= */ true, _ -> {});
       }
     }
   }

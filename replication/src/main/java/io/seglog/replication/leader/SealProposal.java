@@ -50,6 +50,7 @@ final class SealProposal {
   private final ProducerTable producers;
   private final boolean empty;
   private final long startTick;
+  private final long initialSuccessCount;
   private Seal seal;
   private SealWindow window;
   private int sealedProducerCount;
@@ -77,6 +78,7 @@ final class SealProposal {
     this.range = range;
     this.writer = writer;
     startTick = context.getTick();
+    initialSuccessCount = context.shard().getSuccessCount();
     window = context.sealWindow();
     segmentId = new SegmentId(range.getRangeId(), segment.getEpoch());
     replicas = segment.getReplicasList();
@@ -95,6 +97,16 @@ final class SealProposal {
   /** Returns whether a command awaits the answer of the shard. */
   boolean isSent() {
     return call != null;
+  }
+
+  /**
+   * Returns whether no attempt has failed, and this loop has reached a shard since the proposal
+   * began. The broker is then not isolated, and the seal takes one round trip.
+   */
+  boolean isExpectedToSucceed() {
+    return retryCount == 0
+        && context.shard().getSuccessCount() > initialSuccessCount
+        && !context.shard().getActivity(range.getRangeId()).availability.isUnavailable();
   }
 
   boolean isUrgent() {

@@ -33,6 +33,8 @@ final class ShardCalls {
   private final PeerContext context;
   private final Map<Integer, ShardActivity> activitiesByShard = new HashMap<>();
 
+  private long successCount;
+
   /** One operation, which has one result although it may be sent twice. */
   final class Call {
     private final RangeId rangeId;
@@ -83,6 +85,11 @@ final class ShardCalls {
   ShardActivity getActivity(RangeId rangeId) {
     return activitiesByShard.computeIfAbsent(
         metadata.getShardId(rangeId.getTopicId().getNameHash()), _ -> new ShardActivity(context));
+  }
+
+  /** Returns how many operations any shard has executed for this loop. */
+  long getSuccessCount() {
+    return successCount;
   }
 
   /** Omits the ranges of unavailable shards. */
@@ -148,7 +155,10 @@ final class ShardCalls {
         timeoutNanos,
         getActivity(rangeId)
             .availability
-            .trackOperation(result -> callback.accept(convertResult(result, hasSeal))));
+            .trackOperation(result -> {
+              successCount += result.isSuccess() ? 1 : 0;
+              callback.accept(convertResult(result, hasSeal));
+            }));
   }
 
   private static Result<RangeState> convertResult(Result<OperationResult> result, boolean hasSeal) {
