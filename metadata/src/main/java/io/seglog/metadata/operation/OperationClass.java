@@ -48,10 +48,11 @@ public enum OperationClass {
           DELETE_RESET_MARKERS,
           WRITE_GROUP_STATE ->
           OFFSET_CHANGE;
-      case UPDATE_REPLICA, START_COMPACTION, COMMIT_COMPACTION -> REPLICA_CHANGE;
+      case CHECK_REPLICA -> operation.getDeferrable() ? DEFERRABLE_READ : SCAN;
+      case UPDATE_REPLICA -> operation.getDeferrable() ? DEFERRABLE_SEAL : REPLICA_CHANGE;
+      case START_COMPACTION, COMMIT_COMPACTION -> REPLICA_CHANGE;
       case LIST_TOPICS,
           LIST_GROUP_TOPICS,
-          CHECK_REPLICA,
           LIST_REPLICAS,
           GET_SHARD_HEALTH,
           TRANSACTION_LISTING_SHARD_ID,

@@ -143,7 +143,11 @@ public final class Operations {
   /** Returns whether {@code operation} outlasts its timeout while its shard answers others. */
   public static boolean waitsForBacklog(Operation operation) {
     return operation.getWaitsForBacklog()
-        && (operation.hasLookupTopic() || operation.hasGetRange() || operation.hasSealAndOpen());
+        && (operation.hasLookupTopic()
+            || operation.hasGetRange()
+            || operation.hasSealAndOpen()
+            || operation.hasCheckReplica()
+            || operation.hasUpdateReplica());
   }
 
   /** Estimates the heap that {@code message} and its callbacks occupy in a queue. */

@@ -14,6 +14,7 @@ final class OperationQueue {
   static final int RELAY_ID = Integer.MIN_VALUE;
 
   private static final int MAX_REQUESTS_IN_FLIGHT = 4;
+  private static final int MAX_URGENT_REQUESTS_IN_FLIGHT = 16;
   private static final int MAX_REQUEST_BYTES = 256 << 10;
 
   /**
@@ -21,6 +22,11 @@ final class OperationQueue {
    * Sending them one by one would exhaust the shard's leader with the cost per request.
    */
   private static final int MIN_PIPELINED_RANGE_OPERATION_COUNT = 8;
+
+  /** Urgent operations wait for further ones for this fraction of the oldest request's age. */
+  private static final int URGENT_WAIT_DIVISOR = 4;
+
+  private static final long MIN_URGENT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A shard that has answered nothing for this long is unavailable, and not only slow. */
   private static final long MAX_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -45,10 +51,17 @@ final class OperationQueue {
   /** Fewer operations than this wait until no request is in flight. */
   private final int minPipelinedCount;
 
+  /** Whether appends wait for the operations of this class. */
+  private final boolean isUrgent;
+
   /** Null for the classes whose operations wait for more than the shard's queue. */
   private final @Nullable SendWindow window;
 
   private long answerNanos;
+  private long pauseEndNanos;
+
+  /** Whether the last request has left no operation behind. */
+  private boolean isDrained;
 
   OperationQueue(OperationClass operationClass, long nowNanos) {
     boolean isRangeClass =
@@ -60,7 +73,13 @@ final class OperationQueue {
         isRangeClass || operationClass == OperationClass.LOOKUP
             ? new SendWindow(operationClass.isDeferrable())
             : null;
+    isUrgent = window != null && !operationClass.isDeferrable();
+    pauseEndNanos = nowNanos;
     answerNanos = nowNanos - MAX_SILENCE_NANOS;
+  }
+
+  boolean isUrgent() {
+    return isUrgent;
   }
 
   boolean hasRecentAnswer(long nowNanos) {
@@ -68,15 +87,17 @@ final class OperationQueue {
   }
 
   /** Returns the next request to {@code targetId}, or null if none may start. */
-  @Nullable Request startRequest(int targetId, int brokerCount, long nowNanos) {
-    if (requests.size() >= MAX_REQUESTS_IN_FLIGHT
-        || unsent.size() < (requests.isEmpty() ? 1 : minPipelinedCount)) {
+  @Nullable Request startRequest(int targetId, int senderCount, long nowNanos) {
+    if (!isRequestDue(nowNanos)) {
       return null;
     }
     SendWindow usedWindow = findWindow(targetId);
     if (usedWindow != null && requests.isEmpty() && !hasRecentAnswer(nowNanos)) {
-      usedWindow.reset(brokerCount);
+      usedWindow.reset(senderCount);
+    } else if (usedWindow != null && isUrgent && isDrained) {
+      usedWindow.restoreInitialSize(senderCount);
     }
+    isDrained = false;
     int maxCount = usedWindow == null ? Integer.MAX_VALUE : usedWindow.getFreeCount();
     if (maxCount == 0) {
       return null;
@@ -103,14 +124,42 @@ final class OperationQueue {
     if (!requests.remove(request)) {
       return false;
     }
-    if (isAnswered) {
+    if (isAnswered && nowNanos - answerNanos > 0) {
       answerNanos = nowNanos;
     }
     SendWindow usedWindow = findWindow(request.targetId);
     if (usedWindow != null) {
       usedWindow.endRequest(request.operations.size(), isAnswered, nowNanos - request.startNanos);
+      if (isAnswered && unsent.size() >= MIN_PIPELINED_RANGE_OPERATION_COUNT) {
+        pauseEndNanos = nowNanos + usedWindow.computePauseNanos(nowNanos - request.startNanos);
+        // The pause is no silence of the shard.
+        answerNanos = pauseEndNanos;
+      }
     }
+    isDrained = requests.isEmpty() && unsent.isEmpty();
     return true;
+  }
+
+  /**
+   * An urgent operation that waited for the requests in flight would take two round trips instead
+   * of one, at the origin and again at the relay. Its wait grows with their age, so a slow shard
+   * gets about as many requests per round trip as a fast one.
+   */
+  boolean isRequestDue(long nowNanos) {
+    if (unsent.isEmpty() || nowNanos - pauseEndNanos < 0) {
+      return false;
+    }
+    if (requests.isEmpty()
+        || (requests.size() < MAX_REQUESTS_IN_FLIGHT && unsent.size() >= minPipelinedCount)) {
+      return true;
+    }
+    long waitNanos =
+        Math.max(
+            MIN_URGENT_WAIT_NANOS,
+            (nowNanos - requests.getFirst().startNanos) / URGENT_WAIT_DIVISOR);
+    return isUrgent
+        && requests.size() < MAX_URGENT_REQUESTS_IN_FLIGHT
+        && nowNanos - requests.getLast().startNanos >= waitNanos;
   }
 
   /** A relay has its own window, and holds the backlog of its group. */

@@ -1,11 +1,12 @@
 package io.seglog.metadata.routing;
 
+import static io.seglog.metadata.routing.RelaySelector.NO_BROKER_ID;
+
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ClientMethods;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.ShardResponse;
@@ -26,8 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class RelayRoute {
   /** A live relay answers earlier, because each of its operations has a timeout. */
   private static final long REQUEST_TIMEOUT_NANOS = 2 * ClientMethods.MAX_BACKLOG_WAIT_NANOS;
-
-  private static final int NO_BROKER_ID = -1;
 
   private final RpcNode rpc;
   private final Membership membership;
@@ -122,7 +121,7 @@ final class RelayRoute {
     Member target = Objects.requireNonNull(relay);
     Member member = membership.findMember(target.getBrokerId());
     monitor.checkRelay(target, waitStartNanos);
-    if (member == null || member.liveness() != Liveness.ALIVE) {
+    if (member == null || !member.acceptsLoad()) {
       abandonRelay();
     } else if (monitor.hasFailed(target.getBrokerId())) {
       bypassRelay();

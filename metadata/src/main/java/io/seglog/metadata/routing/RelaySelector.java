@@ -20,6 +20,11 @@ import org.jspecify.annotations.Nullable;
  * relay from most other brokers. Brokers whose member tables disagree only open more connections.
  */
 final class RelaySelector {
+  static final int NO_BROKER_ID = -1;
+
+  /** A broker that has joined or refuted a suspicion within this time is probably cold or slow. */
+  private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(60);
+
   private static final int MIN_GROUP_SIZE = 16;
   private static final int MAX_GROUP_SIZE = 64;
 
@@ -83,6 +88,22 @@ final class RelaySelector {
    */
   @Nullable Member selectRelay(int shardId, int excludedId) {
     regroupIfDue();
+    Member relay = findHighestScore(shardId, excludedId);
+    // Only the next broker may substitute, so that a few settled ones do not get all shards.
+    if (relay != null && excludedId == NO_BROKER_ID && !isSettled(relay)) {
+      Member next = findHighestScore(shardId, relay.getBrokerId());
+      relay = next != null && isSettled(next) ? next : relay;
+    }
+    return relay == null || relay.getBrokerId() == membership.getLocalMember().getBrokerId()
+        ? null
+        : relay;
+  }
+
+  private boolean isSettled(Member member) {
+    return clock.getNanoTime() - member.livenessSinceNanos() >= SETTLING_NANOS;
+  }
+
+  private @Nullable Member findHighestScore(int shardId, int excludedId) {
     Member relay = null;
     long highestScore = Long.MIN_VALUE;
     for (int brokerId : groupIds) {
@@ -94,9 +115,13 @@ final class RelaySelector {
         highestScore = score;
       }
     }
-    return relay == null || relay.getBrokerId() == membership.getLocalMember().getBrokerId()
-        ? null
-        : relay;
+    return relay;
+  }
+
+  /** Returns about how many brokers call a shard themselves: all, if there are no relays. */
+  int estimateGroupCount() {
+    regroupIfDue();
+    return Math.ceilDiv(membership.getMemberCount(), Math.max(1, groupIds.size()));
   }
 
   private void regroupIfDue() {

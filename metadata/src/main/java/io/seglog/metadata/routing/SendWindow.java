@@ -31,6 +31,9 @@ final class SendWindow {
    */
   private static final long DEFERRABLE_BASE_RISE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final int PAUSE_PER_EXCESS_DELAY = 4;
+  private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private final boolean isDeferrable;
   private final long targetDelayNanos;
   private int size = MIN_SIZE;
@@ -47,16 +50,36 @@ final class SendWindow {
    * operations keep their base round trip: after an outage they resume on congested brokers, whose
    * delay a new base would include.
    */
-  void reset(int brokerCount) {
-    size = Math.max(MIN_SIZE, INITIAL_CLUSTER_SIZE / Math.max(1, brokerCount));
+  void reset(int senderCount) {
+    size = MIN_SIZE;
+    restoreInitialSize(senderCount);
     if (!isDeferrable) {
       baseRoundTripNanos = MAX_BASE_NANOS;
     }
   }
 
+  /**
+   * Called after a backlog has ended. The window grows only while it is full, so under light load
+   * each slow answer would otherwise shrink it for good, and the next failure would find it small.
+   */
+  void restoreInitialSize(int senderCount) {
+    size = Math.max(size, INITIAL_CLUSTER_SIZE / Math.max(1, senderCount));
+  }
+
   /** Returns 0 until half of the window is free, so that requests stay large. */
   int getFreeCount() {
     return usedCount > size / 2 ? 0 : size - usedCount;
+  }
+
+  /**
+   * Returns how long a backlog of deferrable operations waits after an answer. The smallest windows
+   * of all senders together still saturate a leader that lacks CPU time.
+   */
+  long computePauseNanos(long roundTripNanos) {
+    long excessNanos = roundTripNanos - baseRoundTripNanos - targetDelayNanos;
+    return isDeferrable && size == MIN_SIZE
+        ? Math.clamp(PAUSE_PER_EXCESS_DELAY * excessNanos, 0, MAX_PAUSE_NANOS)
+        : 0;
   }
 
   void startRequest(int operationCount) {

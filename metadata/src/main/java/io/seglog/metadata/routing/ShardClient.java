@@ -186,6 +186,11 @@ final class ShardClient {
     } else {
       locator.runTick();
     }
+    for (OperationQueue queue : queuesByClass.values()) {
+      if (queue.isRequestDue(getNanoTime())) {
+        sendTask.requestRun();
+      }
+    }
   }
 
   private boolean hasTarget() {
@@ -214,8 +219,12 @@ final class ShardClient {
     }
     for (OperationQueue queue : queuesByClass.values()) {
       while (hasTarget() && !queue.unsent.isEmpty()) {
-        Request request =
-            queue.startRequest(getTargetId(), context.membership().getMemberCount(), getNanoTime());
+        // A relay sends for its whole group, but keeps work that nobody awaits at a minimum.
+        int senderCount =
+            queue.isUrgent()
+                ? context.relaySelector().estimateGroupCount()
+                : context.membership().getMemberCount();
+        Request request = queue.startRequest(getTargetId(), senderCount, getNanoTime());
         if (request == null) {
           break;
         }

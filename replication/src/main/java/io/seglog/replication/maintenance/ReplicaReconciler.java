@@ -113,7 +113,7 @@ final class ReplicaReconciler {
     budget.chargeWork(BackgroundBudget.READ_COST_NANOS);
     shardRequests.<ReplicaStatus>submitRequest(
         getShardId(segmentId),
-        done -> checker.checkReplica(segmentId, done),
+        done -> checker.checkReplica(segmentId, /* deferrable= */ true, done),
         result -> {
           if (result.isSuccess()) {
             applyStatus(segmentId, order, result.getValue(), callback);
@@ -147,6 +147,7 @@ final class ReplicaReconciler {
                 submitUpdate(
                     segmentId,
                     UpdateReplica.newBuilder().setComplete(false),
+                    /* deferrable= */ false,
                     result -> callback.accept(result.map(_ -> true)));
               }
             }));
@@ -215,7 +216,8 @@ final class ReplicaReconciler {
                 _ ->
                     getCompletionLimiter(segmentId)
                         .startOrQueueTask(
-                            done -> submitUpdate(segmentId, update, done), stepCallback)));
+                            done -> submitUpdate(segmentId, update, /* deferrable= */ true, done),
+                            stepCallback)));
       } else {
         sendUpdate(segmentId, update, stepCallback);
       }
@@ -275,7 +277,8 @@ final class ReplicaReconciler {
   private void sendUpdate(
       SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
     store.awaitDurability(
-        Result.forwardFailure(callback, _ -> submitUpdate(segmentId, update, callback)));
+        Result.forwardFailure(
+            callback, _ -> submitUpdate(segmentId, update, /* deferrable= */ false, callback)));
   }
 
   int getShardId(SegmentId segmentId) {
@@ -290,9 +293,17 @@ final class ReplicaReconciler {
   }
 
   private void submitUpdate(
-      SegmentId segmentId, UpdateReplica.Builder update, Consumer<Result<ReplicaStatus>> callback) {
+      SegmentId segmentId,
+      UpdateReplica.Builder update,
+      boolean deferrable,
+      Consumer<Result<ReplicaStatus>> callback) {
     update.getReplicaBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
-    Operation operation = Operation.newBuilder().setUpdateReplica(update).build();
+    Operation operation =
+        Operation.newBuilder()
+            .setUpdateReplica(update)
+            .setDeferrable(deferrable)
+            .setWaitsForBacklog(deferrable)
+            .build();
     activeReplicas.getBackgroundBudget().chargeWork(BackgroundBudget.UPDATE_COST_NANOS);
     shardRequests.<OperationResult>submitRequest(
         getShardId(segmentId),

@@ -24,12 +24,22 @@ public final class ReplicaChecker {
   }
 
   public void checkReplica(SegmentId segmentId, Consumer<Result<ReplicaStatus>> callback) {
+    checkReplica(segmentId, /* deferrable= */ false, callback);
+  }
+
+  /** A {@code deferrable} check yields to other operations, and waits for as long as that takes. */
+  public void checkReplica(
+      SegmentId segmentId, boolean deferrable, Consumer<Result<ReplicaStatus>> callback) {
     var request =
         CheckReplica.newBuilder().setSegment(segmentId.toKey()).setBroker(context.identity());
     context
         .metadata()
         .submitOperation(
-            Operation.newBuilder().setCheckReplica(request).build(),
+            Operation.newBuilder()
+                .setCheckReplica(request)
+                .setDeferrable(deferrable)
+                .setWaitsForBacklog(deferrable)
+                .build(),
             TIMEOUT_NANOS,
             Result.forwardFailure(
                 callback,
