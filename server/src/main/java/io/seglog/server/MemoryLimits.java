@@ -5,6 +5,7 @@ import static io.seglog.runtime.memory.MemoryKind.CHECKPOINT_RESERVE;
 import static io.seglog.runtime.memory.MemoryKind.COMPACTION;
 import static io.seglog.runtime.memory.MemoryKind.DURABLE_STATE;
 import static io.seglog.runtime.memory.MemoryKind.FOLLOWED_PRODUCERS;
+import static io.seglog.runtime.memory.MemoryKind.GROUPS;
 import static io.seglog.runtime.memory.MemoryKind.HISTORIES;
 import static io.seglog.runtime.memory.MemoryKind.SHARD_LOGS;
 import static io.seglog.runtime.memory.MemoryKind.SHARD_STATE;
@@ -53,6 +54,16 @@ final class MemoryLimits {
     // The eighth between the refusal of topics and that of all growth is left to committed offsets.
     memory.setLimit(SHARD_STATE, () -> stateBytes / 4 * 3);
     memory.setCriticalLimit(SHARD_STATE, () -> stateBytes / 8 * 7);
+
+    // A full broker leaves an eighth to groups, so that its topics can still be consumed.
+    memory.setLimit(
+        GROUPS,
+        () ->
+            Math.max(
+                stateBytes / 8,
+                memory.getLimitBytes(STATE)
+                    - memory.getUsedBytes(STATE)
+                    + memory.getUsedBytes(GROUPS)));
 
     long scaledBytes = Math.max(stateBytes, MIN_SCALED_STATE_BYTES);
     memory.setLimit(HISTORIES, () -> HeapShare.HISTORIES.computeBytesBesideState(scaledBytes));

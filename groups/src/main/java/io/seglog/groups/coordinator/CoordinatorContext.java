@@ -47,7 +47,8 @@ record CoordinatorContext(
     LongAdder unassignableTopicCount) {
 
   static final Failure MEMORY_EXHAUSTED =
-      Failures.createOverloaded("the coordinator's groups would exceed group.memory.bytes", 1000);
+      Failures.createOverloaded(
+          "the coordinator's groups would exceed group.memory.bytes or state.bytes", 1000);
 
   static CoordinatorContext createContext(
       ShardAccess shards, CoordinatorLocator locator, Settings settings) {

@@ -307,7 +307,8 @@ public final class HostedGroup implements GroupStateMachine.Owner {
   private void maintainGroup() {
     checkActivity();
     idleTickCount = isActive() ? 0 : idleTickCount + 1;
-    boolean isMemoryScarce = !context.memory().hasCapacity(context.memory().getLimitBytes() / 2);
+    boolean isMemoryScarce =
+        !context.memory().hasCapacity(context.memory().getCurrentLimitBytes() / 2);
     if (idleTickCount >= (isMemoryScarce ? MIN_IDLE_TICKS : MAX_IDLE_TICKS)) {
       discardGroup();
     } else {

@@ -1,5 +1,6 @@
 package io.seglog.runtime.memory;
 
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,24 +11,31 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryAccount {
 
   private static final long MIN_LARGE_CHILD_BYTES = 64 << 10;
+  private static final int RESERVE_DIVISOR = 4;
 
   private final @Nullable MemoryAccount parent;
   private final long limitBytes;
+
+  /** What the other kinds of memory leave to this one, which may be less than the limit. */
+  private final LongSupplier availableBytes;
+
   private long ownBytes;
   private long totalBytes;
   private boolean isClosed;
 
-  MemoryAccount(long limitBytes) {
-    this(null, limitBytes);
+  MemoryAccount(long limitBytes, LongSupplier availableBytes) {
+    this(null, limitBytes, availableBytes);
   }
 
-  private MemoryAccount(@Nullable MemoryAccount parent, long limitBytes) {
+  private MemoryAccount(
+      @Nullable MemoryAccount parent, long limitBytes, LongSupplier availableBytes) {
     this.parent = parent;
     this.limitBytes = limitBytes;
+    this.availableBytes = availableBytes;
   }
 
   public MemoryAccount openChild(long sizeBytes) {
-    var child = new MemoryAccount(this, limitBytes);
+    var child = new MemoryAccount(this, limitBytes, availableBytes);
     child.setSizeBytes(sizeBytes);
     return child;
   }
@@ -38,10 +46,11 @@ public final class MemoryAccount {
    */
   public boolean hasCapacity(long growthBytes) {
     if (parent == null) {
-      return growthBytes <= Math.max(0, limitBytes - totalBytes);
+      return growthBytes <= Math.max(0, getCurrentLimitBytes() - totalBytes);
     }
     boolean isLargeChild = parent.parent == null && growthBytes > 0 && isLarge(growthBytes);
-    return parent.hasCapacity(growthBytes + (isLargeChild ? getReservedBytes() : 0));
+    return parent.hasCapacity(
+        growthBytes + (isLargeChild ? getCurrentLimitBytes() / RESERVE_DIVISOR : 0));
   }
 
   /** Returns whether a child of this size, after {@code growthBytes}, may not use the reserve. */
@@ -56,11 +65,12 @@ public final class MemoryAccount {
   public boolean exceedsChildLimit(long growthBytes) {
     return growthBytes > 0
         && isLarge(growthBytes)
-        && totalBytes + growthBytes > limitBytes - getReservedBytes();
+        && totalBytes + growthBytes > limitBytes - limitBytes / RESERVE_DIVISOR;
   }
 
-  private long getReservedBytes() {
-    return limitBytes / 4;
+  /** Returns the limit, or less while other kinds of memory leave less. */
+  public long getCurrentLimitBytes() {
+    return Math.min(limitBytes, availableBytes.getAsLong());
   }
 
   public long getLimitBytes() {

@@ -86,10 +86,10 @@ public final class MemoryTree {
 
   /**
    * Returns the root of a hierarchy of accounts that count as {@code kind}, which has bytes as
-   * units.
+   * units. It also refuses growth beyond the value from {@link #setLimit}.
    */
   public MemoryAccount openAccount(MemoryKind kind, long limitBytes) {
-    var account = new MemoryAccount(limitBytes);
+    var account = new MemoryAccount(limitBytes, () -> getSampledLimitBytes(kind));
     addSource(kind, account::getTotalBytes);
     return account;
   }

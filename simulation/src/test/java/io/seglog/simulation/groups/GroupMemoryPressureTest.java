@@ -2,13 +2,16 @@ package io.seglog.simulation.groups;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.groups.coordinator.GroupSettings;
 import io.seglog.protocol.GroupMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.GroupCommitRequest;
 import io.seglog.protocol.message.GroupName;
+import io.seglog.server.BrokerSettings;
 import io.seglog.simulation.SimulatedKafkaClient;
+import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +57,44 @@ class GroupMemoryPressureTest {
       assertThat(sendHeartbeats(client, heartbeat, 3)).isOne();
     }
     assertThat(sendHeartbeats(client, heartbeat, 45)).isEqualTo(2);
+  }
+
+  @Test
+  void refusesGroupsAtStateLimitUntilOthersAreUnloaded() {
+    long stateBytes = 1 << 20;
+    for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
+      broker.setSettings(
+          broker
+              .getSettings()
+              .withValue(BrokerSettings.STATE_BYTES, stateBytes)
+              .withValue(GroupSettings.MEMORY_BYTES, "64MiB"));
+      broker.restartProcess();
+      cluster.runUntil(broker::isReady);
+    }
+    cluster.createTopic("events", 20);
+    int refusedCount = 0;
+
+    for (int index = 0; index < 600; index++) {
+      String group = "group-" + index;
+      if (getCoordinatorId(group) == getCoordinatorId(GroupCluster.GROUP)) {
+        var commit = createCommit(group, List.of("events"));
+        refusedCount +=
+            GroupCluster.findError(cluster.callMethod(GroupMethods.COMMIT_OFFSETS, commit))
+                    .isPresent()
+                ? 1
+                : 0;
+        assertThat(cluster.getCoordinatorMetric("state_bytes")).isLessThan(stateBytes * 9 / 8);
+      }
+    }
+
+    assertThat(refusedCount).isPositive();
+    cluster.simulator.runFor(Duration.ofSeconds(30));
+    assertThat(
+            GroupCluster.findError(
+                cluster.callMethod(
+                    GroupMethods.COMMIT_OFFSETS,
+                    createCommit(GroupCluster.GROUP, List.of("events")))))
+        .isEmpty();
   }
 
   @Test
