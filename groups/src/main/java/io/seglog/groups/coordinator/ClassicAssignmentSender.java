@@ -66,6 +66,12 @@ final class ClassicAssignmentSender {
               } else {
                 GroupMembers.MemberState member = group.getMembers().getMember(memberId);
                 var unassignableTopics = new TreeSet<>(group.selectUnassignableTopics(memberId));
+                if (member.isCooperative) {
+                  // A new owner's fetch of offsets would cost the others their positions.
+                  group.getMembers().getSubscription(memberId).topics().stream()
+                      .filter(group.getTopics()::keepsOwners)
+                      .forEach(unassignableTopics::add);
+                }
                 unassignableTopics.removeIf(name ->
                     member.retainedRanges.containsKey(name) && group.getTopics().keepsOwners(name));
                 releaseDeletedTopics(member, unassignableTopics);

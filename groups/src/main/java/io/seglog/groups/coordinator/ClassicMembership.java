@@ -138,6 +138,7 @@ public final class ClassicMembership {
             group.getMembers().setSubscription(response.memberId(), subscription);
             GroupMembers.MemberState member = group.getMembers().getMember(response.memberId());
             member.joinBrokerId = group.getLocalBrokerId();
+            member.isCooperative = ClassicPayloads.isCooperative(request);
             member.needsUnmodifiedAssignment = ClassicPayloads.needsUnmodifiedAssignment(request);
             member.ownedTopics =
                 member.needsUnmodifiedAssignment ? ClassicPayloads.readOwnedTopics(request) : null;
@@ -157,6 +158,7 @@ public final class ClassicMembership {
         request.assignments().stream().mapToLong(part -> part.assignment().length).sum();
     checkPayloadSize(assignmentBytes);
     request.assignments().forEach(part -> ClassicPayloads.checkAssignment(part.assignment()));
+    new RetainedRangePinner(group).pinRanges(request);
     group.checkCapacity(assignmentBytes - assignmentMemory.getTotalBytes());
     var future = new CompletableFuture<SyncGroupResponseData>();
     String groupType = group.getGroupType();

@@ -1,8 +1,11 @@
 package io.seglog.groups.coordinator;
 
+import static org.apache.kafka.clients.consumer.CooperativeStickyAssignor.COOPERATIVE_STICKY_ASSIGNOR_NAME;
+
 import io.seglog.groups.statemachine.RequestChecks;
 import io.seglog.protocol.message.TopicAssignment;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +44,13 @@ public final class ClassicPayloads {
   /** Kafka Streams compares its partitions with the tasks in the assignment's user data. */
   static boolean needsUnmodifiedAssignment(JoinGroupRequestData request) {
     return request.protocols().find(STREAMS_PROTOCOL_NAME) != null;
+  }
+
+  /** A member that also offers an eager assignor revokes all its ranges, whichever is selected. */
+  static boolean isCooperative(JoinGroupRequestData request) {
+    return isConsumerProtocol(request.protocolType())
+        && request.protocols().stream()
+            .allMatch(protocol -> protocol.name().equals(COOPERATIVE_STICKY_ASSIGNOR_NAME));
   }
 
   /** As {@link StreamsTasks#hasMissingInputError}. */
@@ -170,6 +180,24 @@ public final class ClassicPayloads {
     }
     assignment.assignedPartitions().removeIf(topic -> topic.partitions().isEmpty());
     return isChanged ? encodeAssignment(assignment, payload) : payload;
+  }
+
+  static byte[] addAssignedRanges(byte[] payload, Map<String, Set<Integer>> indexesByTopic) {
+    ConsumerProtocolAssignment assignment = parseAssignment(payload).orElse(null);
+    if (assignment == null || indexesByTopic.isEmpty()) {
+      return payload;
+    }
+    indexesByTopic.forEach((name, addedIndexes) -> {
+      var indexes = new TreeSet<>(addedIndexes);
+      ConsumerProtocolAssignment.TopicPartition topic = assignment.assignedPartitions().find(name);
+      if (topic == null) {
+        topic = new ConsumerProtocolAssignment.TopicPartition().setTopic(name);
+        assignment.assignedPartitions().add(topic);
+      }
+      indexes.addAll(topic.partitions());
+      topic.setPartitions(new ArrayList<>(indexes));
+    });
+    return encodeAssignment(assignment, payload);
   }
 
   /**

@@ -83,6 +83,9 @@ final class GroupMembers {
      */
     Map<String, Set<Integer>> retainedRanges = Map.of();
 
+    /** Whether the classic member keeps its ranges and positions while it joins. */
+    boolean isCooperative;
+
     /** The subscribed topics of which a classic leader has assigned no range. */
     Set<String> unassignedTopics = Set.of();
 
@@ -329,6 +332,7 @@ final class GroupMembers {
             .putAllAbsentIndexesByTopic(member.absentIndexesByTopic)
             .setNeedsUnmodifiedAssignment(member.needsUnmodifiedAssignment)
             .setIsFenced(member.isFenced)
+            .setIsCooperative(member.isCooperative)
             .setStartsAtLatest(member.startsAtLatest)
             .addAllLatestTopics(member.latestTopics)
             .setNeedsMetadataRefresh(member.needsMetadataRefresh);
@@ -360,6 +364,7 @@ final class GroupMembers {
     member.awaitsFirstHeartbeat = true;
     member.needsUnmodifiedAssignment = snapshot.getNeedsUnmodifiedAssignment();
     member.isFenced = snapshot.getIsFenced();
+    member.isCooperative = snapshot.getIsCooperative();
     member.needsMetadataRefresh = snapshot.getNeedsMetadataRefresh();
     member.startsAtLatest = snapshot.getStartsAtLatest();
     member.latestTopics.addAll(snapshot.getLatestTopicsList());

@@ -11,9 +11,9 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 
 /**
- * Decides whether the members of a classic group must not be told of a rebalance yet. An owner
- * drops its positions in it. In an unavailable topic with neither an offset nor a start, {@code
- * auto.offset.reset=latest} would then apply only after the outage, and skip its records.
+ * Decides whether the members of a classic group must not be told of a rebalance yet. An eager
+ * owner drops its positions in it. In an unavailable topic with neither an offset nor a start,
+ * {@code auto.offset.reset=latest} would then apply only after the outage, and skip its records.
  */
 final class RebalanceDeferral {
   private final HostedGroup group;
@@ -52,8 +52,8 @@ final class RebalanceDeferral {
   }
 
   /**
-   * Returns true while a member still has such a position, unless the next owner of a healthy range
-   * would skip records instead.
+   * Returns true while an eager member still has such a position, unless the next owner of a
+   * healthy range would skip records instead.
    */
   boolean isDeferred() {
     if (!group.getStateMachine().isPreparingClassicRebalance()) {
@@ -70,10 +70,11 @@ final class RebalanceDeferral {
             .defersRevocation(unavailableNames, /* toleratesUnavailableRanges= */ false)) {
       return false;
     }
-    Map<String, BitSet> ownedRangesByTopic = collectOwnedRanges();
+    Map<String, BitSet> eagerRangesByTopic = collectOwnedRanges(member -> !member.isCooperative);
+    Map<String, BitSet> ownedRangesByTopic = collectOwnedRanges(_ -> true);
     var subscribedNames = new HashSet<>(group.getMembers().listSubscribedTopics());
     subscribedNames.addAll(joinTopics);
-    return unavailableNames.stream().anyMatch(ownedRangesByTopic::containsKey)
+    return unavailableNames.stream().anyMatch(eagerRangesByTopic::containsKey)
         && subscribedNames.stream()
             .flatMap(name -> group.getTopics().findTopic(name).stream())
             .noneMatch(topic ->
@@ -95,13 +96,17 @@ final class RebalanceDeferral {
   }
 
   /** Omits the members that have left or joined again, or have been told to. */
-  private Map<String, BitSet> collectOwnedRanges() {
+  private Map<String, BitSet> collectOwnedRanges(Predicate<GroupMembers.MemberState> filter) {
     var rangesByTopic = new HashMap<String, BitSet>();
     Map<String, byte[]> assignmentsByMemberId = group.getStateMachine().collectClassicAssignments();
     for (String memberId : group.getStateMachine().listClassicMemberIds()) {
       byte[] assignment = assignmentsByMemberId.get(memberId);
       GroupMembers.MemberState member = group.getMembers().findMember(memberId).orElse(null);
-      if (assignment == null || member == null || member.mayRejoin || isJoining.test(memberId)) {
+      if (assignment == null
+          || member == null
+          || !filter.test(member)
+          || member.mayRejoin
+          || isJoining.test(memberId)) {
         continue;
       }
       for (TopicAssignment topic :

@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopi
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -560,6 +561,69 @@ class ShardOutageClientsTest {
     restartShard();
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     assertThat(member.takeRanges(AFFECTED_TOPIC, 2)).hasSize(2);
+  }
+
+  /** The leader moves the unavailable range to the new member, which could get no position. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "20, false", "20, true"})
+  void rebalancesCooperativeGroupAndLeavesUnknownPositionWithItsOwner(
+      int joinDelaySeconds, boolean movesCoordinator) {
+    cluster.appendRecords(AFFECTED_TOPIC, 0, 1);
+    cluster.appendRecords(healthyTopic, 0, 1);
+    var affectedRange = new TopicPartition(AFFECTED_TOPIC, 0);
+    var healthyRange = new TopicPartition(healthyTopic, 0);
+    ClassicMember member = createCooperativeMember();
+    member.joinGroup();
+    member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)));
+    ClassicMember.fetchOffset(member.client, AFFECTED_TOPIC, 5);
+    assertThat(member.commitOffset(healthyTopic, 1)).isEqualTo(Errors.NONE);
+    killVoters();
+    cluster.simulator.runFor(Duration.ofSeconds(joinDelaySeconds));
+    if (movesCoordinator) {
+      cluster.drainCoordinator();
+      member.reconnect("librdkafka");
+    }
+    ClassicMember newMember = createCooperativeMember();
+    newMember.client.sendRequest(newMember.createJoin(), 5);
+    cluster.simulator.runFor(Duration.ofMillis(100));
+
+    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+    member.subscription = encodeSubscription(List.of(affectedRange));
+    member.joinGroup();
+    newMember.awaitJoin();
+    SyncGroupResponseData ownerResponse =
+        member.syncGroup(
+            Map.of(
+                member.memberId,
+                ClassicMember.encodeAssignment(AFFECTED_TOPIC, 0),
+                newMember.memberId,
+                encodeAssignment(ByteBuffer.allocate(0))));
+
+    assertThat(decodeAssignment(ownerResponse)).containsExactly(affectedRange);
+    assertThat(decodeAssignment(newMember.syncGroup(Map.of()))).containsExactly(healthyRange);
+    assertThat(ClassicMember.fetchOffset(newMember.client, healthyTopic, 5)).isOne();
+    assertStableBeyondRebalanceTimeout(member);
+    assertThat(newMember.sendHeartbeat()).isEqualTo(Errors.NONE);
+    restartShard();
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
+    assertThat(newMember.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  private ClassicMember createCooperativeMember() {
+    return new ClassicMember(
+        cluster, "librdkafka", encodeSubscription(List.of()), "cooperative-sticky");
+  }
+
+  private byte[] encodeSubscription(List<TopicPartition> ownedRanges) {
+    return Utils.toArray(
+        ConsumerProtocol.serializeSubscription(
+            new ConsumerPartitionAssignor.Subscription(
+                List.of(AFFECTED_TOPIC, healthyTopic), null, ownedRanges)));
+  }
+
+  private static List<TopicPartition> decodeAssignment(SyncGroupResponseData response) {
+    return ConsumerProtocol.deserializeAssignment(ByteBuffer.wrap(response.assignment()))
+        .partitions();
   }
 
   /** A retryable refusal would delay its next join, for which the healthy topic's range waits. */
