@@ -3,6 +3,7 @@ package io.seglog.replication;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.SegmentId;
 import io.seglog.protocol.message.SegmentInfo;
+import io.seglog.replication.peer.TopicLog;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ public interface ActiveReplicas {
 
   /** Returns the budget that maintenance shares with the rolls and recoveries of this loop. */
   BackgroundBudget getBackgroundBudget();
+
+  TopicLog getTopicLog();
 
   /** Returns the commit offset that the segment's leader published to this replica, or -1. */
   long getPublishedCommitOffset(SegmentId segmentId);

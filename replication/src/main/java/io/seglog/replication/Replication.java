@@ -21,6 +21,7 @@ import io.seglog.replication.leader.LeaderTable;
 import io.seglog.replication.leader.RecentSeals;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.PeerRequests;
+import io.seglog.replication.peer.TopicLog;
 import io.seglog.replication.producer.LostMarkers;
 import io.seglog.replication.read.ReplicaChecker;
 import io.seglog.replication.recovery.ProducerCheckpoints;
@@ -53,7 +54,7 @@ public final class Replication {
   private final LocalReplicas localReplicas = new LocalReplicas();
 
   public Replication(DataLoopContext loop, Host host, Disk disk, BrokerTenants brokerTenants) {
-    context = PeerContext.create(loop, brokerTenants);
+    context = PeerContext.create(loop, brokerTenants, new TopicLog(loop, host, disk));
     followers = new FollowerReplicas(context, localReplicas);
     lostMarkers = new LostMarkers(context.getEventLoop(), this::getResolver);
     recoveries =
@@ -283,6 +284,11 @@ public final class Replication {
     @Override
     public boolean isReplicating(SegmentId segmentId) {
       return leaders.isWriting(segmentId) || followers.isFollowing(segmentId);
+    }
+
+    @Override
+    public TopicLog getTopicLog() {
+      return context.topicLog();
     }
 
     @Override

@@ -36,7 +36,7 @@ final class Quarantine {
   /** The entries that a broker writes. Any other one is the operator's, and has no replica. */
   private static final Pattern BROKER_ENTRY_NAME =
       Pattern.compile(
-          "(identity(-copy)?|segments-\\d+|raft|producers-\\d+"
+          "(identity(-copy)?|segments-\\d+|raft|(producers|topics)-\\d+"
               + "|restore-history|(membership|groups)\\.hints)(\\.tmp)?");
 
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);

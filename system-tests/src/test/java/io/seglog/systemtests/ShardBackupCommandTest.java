@@ -59,17 +59,15 @@ class ShardBackupCommandTest {
             .map(CompletableFuture::join)
             .toList();
 
-    // Every broker has restarted, so none knows the name of the later topic.
-    String laterName =
-        reports.stream()
-            .flatMap(report -> report.getAsJsonArray("unnamed_topic_names").asList().stream())
-            .findFirst()
-            .orElseThrow()
-            .getAsString();
+    // Every broker has restarted, so only their disks have the name of the later topic.
+    assertThat(reports)
+        .flatMap(report -> report.getAsJsonArray("added_topic_names").asList())
+        .map(name -> name.getAsString())
+        .containsExactly("later");
     produceLines("events", 2000, 2010);
     assertThat(consumeLines("events")).isEqualTo(formatLines(0, 2010));
     assertThat(consumeLines("events --group readers")).isEqualTo(formatLines(1000, 2010));
-    assertThat(consumeLines(laterName)).isEqualTo(formatLines(0, 1000));
+    assertThat(consumeLines("later")).isEqualTo(formatLines(0, 1000));
     runCommand("access restore --accept-data-loss");
     assertThat(runCommand("access list")).doesNotContain("revoked");
   }

@@ -19,6 +19,7 @@ final class ShardRecoveryReports {
       List<String> addedTopicNames,
       int unnamedTopics,
       List<String> unnamedTopicNames,
+      int deletedTopics,
       int addedRanges,
       long addedSegments,
       long missingSegments,
@@ -48,6 +49,7 @@ final class ShardRecoveryReports {
         report.getAddedTopicNamesList(),
         report.getUnnamedTopicCount(),
         report.getUnnamedTopicNamesList(),
+        report.getDeletedTopicCount(),
         report.getAddedRangeCount(),
         report.getAddedSegmentCount(),
         report.getMissingSegmentCount(),
@@ -69,6 +71,11 @@ final class ShardRecoveryReports {
                 report.addedTopics() + report.unnamedTopics(),
                 report.addedRanges(),
                 report.addedSegments()));
+    if (report.deletedTopics() > 0) {
+      lines.add(
+          "%d topics of the source were deleted later, and stay deleted."
+              .formatted(report.deletedTopics()));
+    }
     lines.add("What may be lost:");
     report.possibleLosses().forEach(loss -> lines.add("  - " + loss));
     lines.add(

@@ -27,6 +27,7 @@ final class ShardMaintenance implements ShardListener {
 
   private final RangeChangeNotifier changeNotifier;
   private final ReplicaBatcher<SegmentKey> deletionNotices;
+  private final TombstoneSender tombstoneSender;
   private final TopicDeleter deleter;
   private final RetentionScheduler retention;
   private final SealTimeCorrector sealTimeCorrector;
@@ -60,6 +61,7 @@ final class ShardMaintenance implements ShardListener {
                     .addAllSegments(segments)
                     .setShardGeneration(state.getGeneration().getNumber())
                     .build());
+    tombstoneSender = new TombstoneSender(context, state, shard.getVoterIdsList());
     deleter = new TopicDeleter(context, proposer);
     retention = new RetentionScheduler(context, proposer);
     sealTimeCorrector = new SealTimeCorrector(state.getSealTimes(), proposer);
@@ -128,6 +130,11 @@ final class ShardMaintenance implements ShardListener {
   @Override
   public void onTopicMarked(Topic topic) {
     deleter.startDeletion(topic);
+  }
+
+  @Override
+  public void onTopicDeleted(Topic topic) {
+    tombstoneSender.sendTombstone(topic);
   }
 
   @Override

@@ -10,8 +10,8 @@ import io.seglog.protocol.message.ObservedTopicName;
 import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.StoredReplica;
 import io.seglog.protocol.message.StoredReplicaList;
+import io.seglog.protocol.message.TopicTombstone;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.TreeSet;
 
 /** The replicas of one shard's topics that the examined data directories hold. */
 public final class ShardInventory {
@@ -32,6 +32,7 @@ public final class ShardInventory {
   private final Map<Long, BrokerIdentity> examinedById = new LinkedHashMap<>();
 
   private final Map<TopicId, ObservedTopicName> namesByTopic = new TreeMap<>();
+  private final Set<TopicTombstone> tombstones = new HashSet<>();
   private final Set<BrokerIdentity> processes = new HashSet<>();
 
   private long maxTimeMillis;
@@ -51,9 +52,37 @@ public final class ShardInventory {
         namesByTopic.merge(
             RangeId.fromKey(entry.getRange()).getTopicId(),
             entry.getName(),
-            BinaryOperator.maxBy(Comparator.comparingInt(ObservedTopicName::getRangeCount)));
+            ShardInventory::mergeNames);
       }
     }
+    tombstones.addAll(page.getTombstonesList());
+  }
+
+  /** A recovery may have renamed the topic, and the later name applies. */
+  private static ObservedTopicName mergeNames(ObservedTopicName first, ObservedTopicName second) {
+    return (first.getEpoch() >= second.getEpoch() ? first : second)
+        .toBuilder().setRangeCount(Math.max(first.getRangeCount(), second.getRangeCount())).build();
+  }
+
+  /**
+   * Returns the topics that were deleted in the generation with {@code firstEpoch}. A recovery
+   * since an earlier deletion may have restored its topic, and so has one that a replica's epoch
+   * shows.
+   */
+  Set<TopicId> listDeletedTopics(int firstEpoch) {
+    Set<TopicId> topicIds = new TreeSet<>();
+    tombstones.stream()
+        .filter(tombstone -> tombstone.getShardFirstEpoch() == firstEpoch)
+        .forEach(tombstone -> topicIds.add(TopicId.fromKey(tombstone.getTopicId())));
+    for (RangeId rangeId : getRangeIds()) {
+      if (topicIds.contains(rangeId.getTopicId())
+          && listCopies(rangeId).stream()
+              .anyMatch(
+                  copy -> copy.replica().getEpoch() >= firstEpoch + ShardRebuilder.EPOCH_MARGIN)) {
+        topicIds.remove(rangeId.getTopicId());
+      }
+    }
+    return topicIds;
   }
 
   /** Returns a time that follows every listed append, provided that one clock is right. */
@@ -61,7 +90,7 @@ public final class ShardInventory {
     return maxTimeMillis;
   }
 
-  /** Returns the names that running leaders and followers know. */
+  /** Returns the names that the examined brokers have in memory or on disk. */
   Map<TopicId, ObservedTopicName> getNamesByTopic() {
     return namesByTopic;
   }

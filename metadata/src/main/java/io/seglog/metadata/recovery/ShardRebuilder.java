@@ -93,10 +93,19 @@ public final class ShardRebuilder {
         .forEach((topicId, observed) ->
             foundRangeCounts.computeIfPresent(
                 topicId, (_, count) -> Math.max(count, observed.getRangeCount())));
+    Set<TopicId> deletedIds =
+        inventory.listDeletedTopics(
+            Math.max(inputs.shard().getFirstEpoch(), state.getGeneration().getFirstEpoch()));
+    removeDeletedTopics(deletedIds);
+    var existingIds = new TreeSet<>(foundRangeCounts.keySet());
+    existingIds.removeAll(deletedIds);
     new TopicAdopter(state, recovered, report)
-        .addUnknownTopics(foundRangeCounts.keySet(), inventory.getNamesByTopic());
+        .addUnknownTopics(existingIds, inventory.getNamesByTopic());
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
-    boolean mayLag = source.mayLag() || topics.stream().anyMatch(this::showsLaterChange);
+    boolean mayLag =
+        source.mayLag()
+            || report.getDeletedTopicCount() > 0
+            || topics.stream().anyMatch(this::showsLaterChange);
     if (mayLag) {
       protectDeletedTopics();
     }
@@ -143,6 +152,15 @@ public final class ShardRebuilder {
         recovered.replaceRanges(topic, ranges, topic.isDeleting() && !isRevived(topic)));
     recovered.renewOffsets(timeMillis);
     return recovered.encodeSnapshot(generation.addAllUnexaminedStorageIds(unexaminedIds).build());
+  }
+
+  private void removeDeletedTopics(Set<TopicId> deletedIds) {
+    for (Topic topic : List.copyOf(state.getTopics().listTopics())) {
+      if (deletedIds.contains(topic.getId())) {
+        recovered.removeTopic(topic);
+        report.setDeletedTopicCount(report.getDeletedTopicCount() + 1);
+      }
+    }
   }
 
   private List<BrokerIdentity> listMissingStorages() {

@@ -26,6 +26,10 @@ public interface ShardListener {
   /** The topic is marked for deletion, and its active segments must be fenced. */
   default void onTopicMarked(Topic topic) {}
 
+  /** The deletion of {@code topic} has committed. {@link #onTopicRemoved} follows. */
+  default void onTopicDeleted(Topic topic) {}
+
+  /** The topic was deleted, or has moved to another shard. */
   default void onTopicRemoved(TopicId topicId) {}
 
   /** Something in the topic expires at {@code expiryMillis}, which may be {@link Expiry#NEVER}. */

@@ -178,6 +178,7 @@ final class TopicCommands {
           .streamSegments(ListSegments.newBuilder().setFromOffset(-1).build())
           .forEach(context.createDeletionReporter(topicId.getRangeId(index)));
     }
+    context.listener().onTopicDeleted(topic);
     context.listener().onTopicRemoved(topicId);
     return Reply.EMPTY;
   }

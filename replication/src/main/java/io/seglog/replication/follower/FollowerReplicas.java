@@ -378,6 +378,7 @@ public final class FollowerReplicas {
     releaseOlderSegment(segmentId.rangeId(), segmentId.epoch());
     StoredSegment stored =
         context.loop().store().createSegment(segmentId, state.getSealedEndOffset());
+    context.topicLog().recordName(segmentId.rangeId().getTopicId(), state);
     var replica = new FollowerReplica(state, stored, stream, slot, context.ticker());
     replica.catchingUp = catchingUp;
     replica.sole = opensAsSoleFollower(state.getActiveSegment());

@@ -45,14 +45,16 @@ public final class ReplicaMaintenance {
         .rpc()
         .registerNotice(
             ReplicaMethods.DELETE_REPLICAS,
-            request ->
-                request.getSegmentsList().stream()
-                    .map(SegmentId::fromKey)
-                    // A replaced generation may delete what its successor lists.
-                    .filter(id ->
-                        request.getShardGeneration()
-                            >= context.metadata().getShardGeneration(id.rangeId().getTopicId()))
-                    .forEach(reconciler::deleteReplica));
+            request -> {
+              // A replaced generation may delete what its successor lists.
+              request.getSegmentsList().stream()
+                  .map(SegmentId::fromKey)
+                  .filter(id ->
+                      request.getShardGeneration()
+                          >= context.metadata().getShardGeneration(id.rangeId().getTopicId()))
+                  .forEach(reconciler::deleteReplica);
+              request.getTombstonesList().forEach(activeReplicas.getTopicLog()::recordDeletion);
+            });
     inventory = new LoopInventory(context, activeReplicas, queue, reconciler);
     new Scrubber(context).scheduleFirstScrub();
   }

@@ -20,7 +20,8 @@ public record PeerContext(
     PeerRequests requests,
     BackgroundBudget budget,
     SharingDetector sharing,
-    DecayingCounter recentSeals) {
+    DecayingCounter recentSeals,
+    TopicLog topicLog) {
   private static final int CLUSTER_SHARD_WINDOW_SIZE = 16_384;
   private static final int WORKERS_PER_FAILED_BROKER = 4;
 
@@ -33,7 +34,8 @@ public record PeerContext(
   /** A window of as many operations as were recently answered keeps each near this latency. */
   private static final Duration SEAL_HALF_LIFE = Duration.ofMillis(300);
 
-  public static PeerContext create(DataLoopContext loop, BrokerTenants brokerTenants) {
+  public static PeerContext create(
+      DataLoopContext loop, BrokerTenants brokerTenants, TopicLog topicLog) {
     long failureTimeoutNanos = loop.settings().getValue(ReplicationSettings.FAILURE_TIMEOUT);
     return new PeerContext(
         loop,
@@ -46,7 +48,8 @@ public record PeerContext(
             loop.environment().clock(),
             loop.environment().eventLoop()::getLoad),
         new SharingDetector(loop.environment().clock(), brokerTenants),
-        new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE));
+        new DecayingCounter(loop.environment().clock(), SEAL_HALF_LIFE),
+        topicLog);
   }
 
   public EventLoop getEventLoop() {

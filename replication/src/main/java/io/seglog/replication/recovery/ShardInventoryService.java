@@ -1,5 +1,6 @@
 package io.seglog.replication.recovery;
 
+import io.seglog.membership.ShardIntervals;
 import io.seglog.membership.ShardMap;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.recovery.ShardRebuilder;
@@ -7,6 +8,7 @@ import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.SegmentId;
+import io.seglog.protocol.TopicId;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ObservedTopicName;
 import io.seglog.protocol.message.ProducerCheckpoint;
@@ -17,22 +19,29 @@ import io.seglog.protocol.message.ShardInventoryPage;
 import io.seglog.protocol.message.ShardInventoryRequest;
 import io.seglog.protocol.message.StoredReplica;
 import io.seglog.protocol.message.StoredReplicaList;
+import io.seglog.protocol.message.TopicKey;
+import io.seglog.protocol.message.TopicLogEntry;
 import io.seglog.replication.DataLoopContext;
 import io.seglog.replication.peer.Ticker;
+import io.seglog.replication.peer.TopicLog;
 import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.TransactionTable;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.storage.StoredSegment;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -115,10 +124,11 @@ public final class ShardInventoryService {
 
   private Stream<StoredSegment> streamReplicas(ShardInfo shard) {
     return loop.store().listSegments().stream()
-        .filter(replica -> {
-          int nameHash = replica.getSegmentId().rangeId().getTopicId().getNameHash();
-          return nameHash >= shard.getFirstHash() && nameHash <= shard.getLastHash();
-        });
+        .filter(replica -> ownsTopic(shard, replica.getSegmentId().rangeId().getTopicId()));
+  }
+
+  private static boolean ownsTopic(ShardInfo shard, TopicId topicId) {
+    return ShardIntervals.ownsHash(shard, topicId.getNameHash());
   }
 
   private void listInventory(RpcCall<ShardInventoryRequest, ShardInventoryPage> call) {
@@ -161,10 +171,47 @@ public final class ShardInventoryService {
       pageEntry.setRange(entry.getKey().toKey()).setReplicas(replicas.build().toByteString());
     }
     page.setTimeMillis(loop.environment().clock().getEpochMillis());
-    recoveries.awaitDurability(result -> call.sendResult(result.map(_ -> page.build())));
+    addStoredTopics(
+        page,
+        topicId -> !request.hasAfter() && ownsTopic(shard, topicId),
+        () -> recoveries.awaitDurability(result -> call.sendResult(result.map(_ -> page.build()))));
   }
 
-  /** No data directory stores a topic's name, but a leader or follower has it in memory. */
+  /** Adds the names that are not in memory, and the selected tombstones. */
+  private void addStoredTopics(
+      ShardInventoryPage.Builder page, Predicate<TopicId> selectsTombstone, Runnable callback) {
+    Map<TopicKey, ShardInventoryPage.Entry.Builder> unnamedEntries = new HashMap<>();
+    for (ShardInventoryPage.Entry.Builder entry : page.getEntriesBuilderList()) {
+      if (!entry.hasName()) {
+        unnamedEntries.put(RangeId.fromKey(entry.getRange()).getTopicId().toKey(), entry);
+      }
+    }
+    Set<TopicKey> unnamedIds = new HashSet<>(unnamedEntries.keySet());
+    recoveries
+        .context
+        .topicLog()
+        .readEntries(
+            // The first name of a topic is its newest.
+            stored ->
+                stored.hasName()
+                    ? unnamedIds.remove(stored.getTopicId())
+                    : selectsTombstone.test(TopicId.fromKey(stored.getTopicId())),
+            storedEntries -> {
+              for (TopicLogEntry stored : storedEntries) {
+                if (stored.hasName()) {
+                  Objects.requireNonNull(unnamedEntries.get(stored.getTopicId()))
+                      .setName(stored.getName());
+                } else {
+                  page.addTombstonesBuilder()
+                      .setTopicId(stored.getTopicId())
+                      .setShardFirstEpoch(stored.getDeletedInFirstEpoch());
+                }
+              }
+              callback.run();
+            });
+  }
+
+  /** A leader or follower has the topic's name in memory. */
   private Optional<ObservedTopicName> findTopicName(RangeId rangeId, List<StoredSegment> replicas) {
     return Stream.concat(
             Stream.ofNullable(ledStateFinder.apply(rangeId)),
@@ -174,13 +221,7 @@ public final class ShardInventoryService {
                         recoveries.followers.findSegmentState(replica.getSegmentId()))))
         .filter(state -> !state.getTopicName().isEmpty())
         .findFirst()
-        .map(state ->
-            ObservedTopicName.newBuilder()
-                .setName(state.getTopicName())
-                .setEpoch(state.getEpoch())
-                .setTopicFirstEpoch(state.getTopicFirstEpoch())
-                .setRangeCount(state.getTopicRangeCount())
-                .build());
+        .map(TopicLog::describeTopic);
   }
 
   private static StoredReplica.Builder describeReplica(StoredSegment replica) {

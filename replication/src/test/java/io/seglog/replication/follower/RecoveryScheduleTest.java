@@ -8,6 +8,7 @@ import io.seglog.protocol.message.RangeState;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.replication.fairness.BrokerTenants;
 import io.seglog.replication.peer.PeerContext;
+import io.seglog.replication.peer.TopicLog;
 import io.seglog.replication.testing.TestBroker;
 import io.seglog.replication.testing.TestCluster;
 import java.util.ArrayList;
@@ -20,7 +21,13 @@ final class RecoveryScheduleTest {
 
   private final TestCluster cluster = new TestCluster(3);
   private final PeerContext context =
-      PeerContext.create(cluster.getBroker(1).getContext(), new BrokerTenants(0));
+      PeerContext.create(
+          cluster.getBroker(1).getContext(),
+          new BrokerTenants(0),
+          new TopicLog(
+              cluster.getBroker(1).getContext(),
+              cluster.getBroker(1).getMachine().getProcess(),
+              cluster.getBroker(1).getDisk()));
 
   @Test
   void removesWaitingReplicasWhoseSoleMarkHasChanged() {

@@ -125,11 +125,11 @@ public final class BadSectorMaskingFile implements DiskFile {
 
   /** Probes this file and then others in its directory, any of which may have bad sectors too. */
   private boolean isDeviceReadable() throws IOException {
-    String directory = path.substring(0, path.lastIndexOf('/'));
+    int nameIndex = path.lastIndexOf('/') + 1;
     return isPartlyReadable(path)
-        || disk.listDirectory(directory).stream()
+        || disk.listDirectory(path.substring(0, Math.max(0, nameIndex - 1))).stream()
             .limit(PROBED_FILE_COUNT)
-            .anyMatch(name -> isPartlyReadable(directory + "/" + name));
+            .anyMatch(name -> isPartlyReadable(path.substring(0, nameIndex) + name));
   }
 
   private boolean isPartlyReadable(String probePath) {

@@ -30,7 +30,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One clock, an old source and a short list of lost disks justify no deletion. */
 class RecoveryEvidenceTest {
@@ -127,6 +126,8 @@ class RecoveryEvidenceTest {
       fixture.createTopic(TOPIC + index, 1, Map.of());
       fixture.appendRecords(TOPIC + index, 1, 2);
     }
+    fixture.runSeconds(1);
+    fixture.deleteTopicLogs();
     assertThat(recoverFromBackup(fixture, backup).getUnnamedTopicCount()).isEqualTo(8);
 
     for (int shardId : List.of(0, 1, 0)) {
@@ -192,7 +193,6 @@ class RecoveryEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail("no data directory stores the name or the range count of a topic")
   void keepsNameAndRangeCountOfLaterTopicAfterRestarts() {
     var fixture = new RecoveryFixture(SEED, 3);
     ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
@@ -206,17 +206,46 @@ class RecoveryEvidenceTest {
         .containsExactly(tuple(TOPIC, 2));
   }
 
-  @Test
-  @ExpectedToFail("a deleted topic and one whose records have all expired leave the same disks")
-  void revivesNoTopicThatWasDeletedAfterBackup() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void revivesNoTopicThatWasDeletedAfterBackup(int recordCount) {
     var fixture = new RecoveryFixture(SEED, 3);
     fixture.createTopic(TOPIC, 1, Map.of());
+    fixture.appendRecords(TOPIC, 1, recordCount);
     ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
     fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    fixture.runSeconds(1);
+
+    assertThat(recoverFromBackup(fixture, backup).getDeletedTopicCount()).isOne();
+
+    assertThat(fixture.listTopics()).isEmpty();
+  }
+
+  /** The first recovery sees no tombstone, and the second one sees those of an old generation. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void keepsDeletedTopicThatEarlierRecoveryHasRestored(int recordCount) {
+    var fixture = new RecoveryFixture(SEED, 5);
+    fixture.createTopic(TOPIC, 1, Map.of());
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    List<SimulatedBroker> absent = fixture.listMajority();
+    List<SimulatedBroker> others = fixture.listOtherBrokers(absent);
+    others.forEach(broker -> broker.getMachine().killProcess());
+    fixture.runSeconds(15);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    fixture.runSeconds(1);
+    absent.forEach(broker -> broker.getMachine().killProcess());
+    others.forEach(SimulatedBroker::startIfStopped);
+    fixture.runSeconds(15);
+    assertThat(fixture.recoverShard().getReport().getDeletedTopicCount()).isZero();
+    absent.forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
+    fixture.appendRecords(TOPIC, 1, recordCount);
 
     recoverFromBackup(fixture, backup);
 
-    assertThat(fixture.listTopics()).isEmpty();
+    assertThat(fixture.listTopics()).extracting(TopicSummary::getName).containsExactly(TOPIC);
+    fixture.verifyAllRecords();
   }
 
   private static ShardRecoveryReport recoverFromBackup(

@@ -39,6 +39,7 @@ import io.seglog.protocol.record.RecordCursor;
 import io.seglog.replication.compaction.CompactionSettings;
 import io.seglog.replication.maintenance.MaintenanceSettings;
 import io.seglog.runtime.config.Settings;
+import io.seglog.runtime.simulated.SimulatedDisk;
 import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
 import io.seglog.server.Broker;
@@ -47,6 +48,8 @@ import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.cluster.SimulatedCluster;
 import io.seglog.storage.StorageSettings;
 import io.seglog.storage.StoredSegment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -235,6 +238,22 @@ final class RecoveryFixture {
 
   void destroyRaftFiles(List<SimulatedBroker> brokers) {
     RaftFileLoss.destroyRaftFiles(brokers);
+  }
+
+  /** Removes the stored names of topics, which the data directories of release 0.4 lack. */
+  void deleteTopicLogs() {
+    for (SimulatedBroker broker : cluster.getBrokers()) {
+      SimulatedDisk disk = broker.getMachine().getDisk();
+      try {
+        for (String name : disk.listDirectory("")) {
+          if (name.startsWith("topics-")) {
+            disk.deleteFile(name);
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
   }
 
   Result<OperationResult> submitOperation(Operation.Builder operation) {

@@ -361,6 +361,7 @@ class ShardRecoveryTest {
     IntStream.range(0, 3).forEach(index -> fixture.sendRecord(TOPIC, index, index));
     fixture.simulator.runFor(Duration.ofMillis(100));
     fixture.cluster.getBrokers().forEach(broker -> broker.getMachine().cutPower());
+    fixture.deleteTopicLogs();
     fixture.destroyRaftFiles(majority);
     fixture.listOtherBrokers(majority).forEach(SimulatedBroker::restartProcess);
     fixture.simulator.getNetwork().healPartitions();
