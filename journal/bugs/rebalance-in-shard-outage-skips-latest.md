@@ -22,7 +22,7 @@ instead, so one of the two ranges must skip, and G4 decides for the healthy one.
 | Store the range's end at the rebalance as its start | An `earliest` member without a commit sends the same requests, and would skip its history. |
 | Refuse joins and leaves | A session's expiry cannot be refused, and a group whose only member restarts would stop for nothing. |
 
-**Cost:** In such a group, a new member waits for the end of the outage, and so do the committed healthy ranges of a member that has left. Groups whose ranges on the shard all have offsets or stored starts are not affected.
+**Cost:** In such a group, a new member waited for the end of the outage, and so did the committed healthy ranges of a member that had left. [A later fix](deferral-stalls-healthy-topics.md) narrows that.
 
 **Test:** `ShardOutageClientsTest.defersRebalanceForNewMemberWhileOwnerHasUnknownPosition`, `defersRebalanceAfterLeaveUnlessHealthyRangeLacksOwnerAndOffset` and `rebalancesForNewMemberOnceOwnerOfUnknownPositionHasLeft` failed without the fix.
 `keepsPositionInUncommittedRangeWithEarlierRecordAcrossRebalanceDuringOutage`, whose owner joins by itself, is still expected to fail.
