@@ -14,3 +14,5 @@ Groups always get an eighth. Without that, a broker that is full of topics could
 **Cost:** With the default settings, a full broker has a twelfth of its heap for groups instead of an eighth. A group that moves to it beyond that waits.
 
 **Test:** `GroupMemoryPressureTest.refusesGroupsAtStateLimitUntilOthersAreUnloaded`.
+
+**What remains:** Seed 3171 passes. Seed 3107 reaches 1.35 times a `state.bytes` of 1 MiB, above its bound of 1.25: stored replicas and shards alone take 1.22 times the limit there, and groups their eighth.
