@@ -25,7 +25,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -169,13 +172,13 @@ public final class HttpListener {
                       Result.ofValue(
                           MetricsPage.captureMetrics(
                               broker.controlLoop().environment().metrics(), principal))),
-              MetricsPage::formatResponse);
+              page -> formatOnPlatformThread(page::formatResponse));
       case "/metrics/usage" ->
           this.<UsageReport>queryControlLoop(
               callback ->
                   UsageServices.queryUsage(
                       broker.controlLoop(), principal, UsageMetricsPage.REQUEST, callback),
-              UsageMetricsPage::formatResponse);
+              report -> formatOnPlatformThread(() -> UsageMetricsPage.formatResponse(report)));
       case "/" -> readAsset("index.html", "text/html; charset=utf-8");
       case "/console.js",
           "/activity.js",
@@ -220,6 +223,21 @@ public final class HttpListener {
   private static HttpResponse readAsset(String name, String contentType) throws IOException {
     try (var stream = Objects.requireNonNull(HttpListener.class.getResourceAsStream(name))) {
       return new HttpResponse(200, contentType, ByteString.readFrom(stream));
+    }
+  }
+
+  /**
+   * Prometheus' library uses a {@code BufferedWriter}. On a virtual thread, each write of its first
+   * 8,192 characters copies the buffer, which allocates 20 MB per page.
+   */
+  static synchronized HttpResponse formatOnPlatformThread(Callable<HttpResponse> formatter)
+      throws IOException {
+    var task = new FutureTask<>(formatter);
+    Thread.ofPlatform().name("metrics-writer").daemon().start(task);
+    try {
+      return task.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IOException("cannot format the metrics", e);
     }
   }
 
