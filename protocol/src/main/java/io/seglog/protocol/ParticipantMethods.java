@@ -3,6 +3,8 @@ package io.seglog.protocol;
 import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ListEvidenceRequest;
+import io.seglog.protocol.message.ListEvidenceResponse;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 
@@ -18,6 +20,11 @@ public final class ParticipantMethods {
           MessageType.LIST_PRODUCERS,
           ListProducersRequest.parser(),
           ListProducersResponse.parser());
+  public static final RpcMethod<ListEvidenceRequest, ListEvidenceResponse> LIST_EVIDENCE =
+      new RpcMethod<>(
+          MessageType.LIST_TRANSACTION_EVIDENCE,
+          ListEvidenceRequest.parser(),
+          ListEvidenceResponse.parser());
 
   private ParticipantMethods() {}
 }

@@ -76,7 +76,9 @@ public record ControlLoop(
     var access = new AccessService(rpc, membership, registers, broker.security());
     AccessHandler.registerMethods(rpc, access);
     rpc.setClientCallObserver(NativeAudit::observeCall);
-    var transactions = new TransactionCoordinator(rpc, registers, membership, settings);
+    var transactions =
+        new TransactionCoordinator(
+            rpc, registers, router, membership, membership.getShardMap(), settings);
     shardServer.setTransactionResolver(transactions.createLoopResolver(rpc, /* loopIndex= */ 0));
     var topicAdmin = new TopicAdmin(rpc, router, membership, membership.getShardMap());
     MetadataHandler.register(rpc, topicAdmin, ClientGuard::restrictAdmin, membership);
@@ -102,6 +104,6 @@ public record ControlLoop(
         topicAdmin,
         groups,
         transactions,
-        new TransactionAdmin(rpc, membership, router, membership.getShardMap(), transactions));
+        new TransactionAdmin(rpc, membership, transactions));
   }
 }

@@ -2,6 +2,7 @@ package io.seglog.transactions;
 
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RpcMethod;
+import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.ReadLeasedIdRequest;
@@ -28,8 +29,8 @@ final class CoordinatorMethods {
   static final RpcMethod<ReadLeasedIdRequest, TransactionalIdNotice> READ_LEASED_ID =
       new RpcMethod<>(
           MessageType.READ_LEASED_ID, ReadLeasedIdRequest.parser(), TransactionalIdNotice.parser());
-  static final RpcMethod<Empty, Empty> PING_LISTER =
-      new RpcMethod<>(MessageType.PING_TRANSACTION_LISTER, Empty.parser(), Empty.parser());
+  static final RpcMethod<Empty, BrokerIdentity> PING_LISTER =
+      new RpcMethod<>(MessageType.PING_TRANSACTION_LISTER, Empty.parser(), BrokerIdentity.parser());
 
   private CoordinatorMethods() {}
 }

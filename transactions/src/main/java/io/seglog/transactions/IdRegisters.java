@@ -13,6 +13,7 @@ import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
 import io.seglog.protocol.message.BrokerIdentity;
+import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ReadLease;
@@ -50,13 +51,20 @@ final class IdRegisters {
 
   private static final int MAX_AWAITED_LEASE_COUNT = 8;
 
-  private record Decision<T>(Optional<IdState> state, Result<T> result, boolean awaitsLease) {
+  /** What must precede a change. */
+  private enum Obstacle {
+    NONE,
+    FOREIGN_LEASE,
+    POSSIBLE_REVERSION
+  }
+
+  private record Decision<T>(Optional<IdState> state, Result<T> result, Obstacle obstacle) {
     Decision(Optional<IdState> state, Result<T> result) {
-      this(state, result, /* awaitsLease= */ false);
+      this(state, result, Obstacle.NONE);
     }
   }
 
-  /** One request's change of a register, which may have to await another process's lease. */
+  /** One request's change of a register, which may have to await an {@link Obstacle}. */
   private final class Update<T> {
     final String transactionalId;
     final String account;
@@ -65,6 +73,9 @@ final class IdRegisters {
     final Consumer<Result<T>> callback;
     @Nullable ReadLease expiredLease;
     int awaitedLeaseCount;
+
+    /** The recoveries for which {@code decider} itself restores the lost outcomes. */
+    int repairedCount;
 
     Update(
         String transactionalId,
@@ -93,8 +104,12 @@ final class IdRegisters {
       WorkClass workClass =
           old.flatMap(previous -> decision.state().map(next -> classifyChange(previous, next)))
               .orElse(WorkClass.GROW);
-      Decision<T> proposed =
-          decision.state().equals(old) ? decision : applyLeaseRules(old, decision);
+      Decision<T> proposed;
+      if (old.filter(state -> mayBeReverted(state, repairedCount)).isPresent()) {
+        proposed = new Decision<>(old, decision.result(), Obstacle.POSSIBLE_REVERSION);
+      } else {
+        proposed = decision.state().equals(old) ? decision : applyLeaseRules(old, decision);
+      }
       return new RegisterFunction.Change<>(
           proposed.state().map(state -> state.record().toByteString()), proposed, workClass);
     }
@@ -105,18 +120,24 @@ final class IdRegisters {
           && next.getCurrentNumber() > old.get().getCurrentNumber()
           && leases.hasForeignLease(old.get(), expiredLease)) {
         return new Decision<>(
-            old.map(ReadLeases::suspendLeases), decision.result(), /* awaitsLease= */ true);
+            old.map(ReadLeases::suspendLeases), decision.result(), Obstacle.FOREIGN_LEASE);
       }
       IdState stamped =
           next.withRecord(
-              next.record().toBuilder().setWriteTimeMillis(registers.getLatestMillis()));
+              next.record().toBuilder()
+                  .setWriteTimeMillis(registers.getLatestMillis())
+                  .setRecoveryCount(
+                      Math.max(next.record().getRecoveryCount(), countRecoveries(next))));
       return new Decision<>(
           Optional.of(leases.prepareChange(stamped, requestsLease, expiredLease)),
           decision.result());
     }
 
     void handleDecision(Decision<T> decision) {
-      if (!decision.awaitsLease()) {
+      if (decision.obstacle() == Obstacle.POSSIBLE_REVERSION) {
+        repairState(
+            decision.state().orElseThrow(), Result.forwardFailure(callback, _ -> startAttempt()));
+      } else if (decision.obstacle() == Obstacle.NONE) {
         decision.state().ifPresent(leases::confirmChange);
         decision.state().ifPresent(state -> recordState(state, /* isWritten= */ true));
         callback.accept(decision.result());
@@ -140,6 +161,7 @@ final class IdRegisters {
   private final EventLoop eventLoop;
   private final RegisterClient registers;
   private final ReadLeases leases;
+  private final EvidenceSearch evidenceSearch;
   private final BiConsumer<IdState, Boolean> stateListener;
 
   /** A cached state may be outdated, but its decided numbers keep their outcomes. */
@@ -150,10 +172,12 @@ final class IdRegisters {
       Environment environment,
       RegisterClient registers,
       BrokerIdentity localBroker,
+      EvidenceSearch evidenceSearch,
       BiConsumer<IdState, Boolean> stateListener) {
     eventLoop = environment.eventLoop();
     leases = new ReadLeases(environment.clock(), localBroker);
     this.registers = registers;
+    this.evidenceSearch = evidenceSearch;
     this.stateListener = stateListener;
     statesByProducerId =
         new LruCache<>(
@@ -254,6 +278,12 @@ final class IdRegisters {
                 return;
               }
               IdState state = parseState(transactionalId, value.get());
+              if (mayBeReverted(state, /* repairedCount= */ 0)) {
+                repairState(
+                    state,
+                    Result.forwardFailure(callback, _ -> readState(transactionalId, callback)));
+                return;
+              }
               recordState(state, /* isWritten= */ false);
               callback.accept(Result.ofValue(state));
             }));
@@ -294,6 +324,43 @@ final class IdRegisters {
         .distinct()
         .forEach(producerId -> cacheState(producerId, state));
     stateListener.accept(state, isWritten);
+  }
+
+  private int countRecoveries(IdState state) {
+    return registers.countRecoveries(state.computeHash());
+  }
+
+  /** The one acceptor that has kept its data may have missed the last changes. */
+  private boolean mayBeReverted(IdState state, int repairedCount) {
+    return countRecoveries(state) - Math.max(repairedCount, state.record().getRecoveryCount()) >= 2;
+  }
+
+  /** Adds the outcomes that ranges know to the register of {@code reverted}. */
+  private void repairState(IdState reverted, Consumer<Result<Empty>> callback) {
+    int recoveryCount = countRecoveries(reverted);
+    evidenceSearch.findEvidence(
+        reverted.computeHash(),
+        Result.forwardFailure(
+            callback,
+            evidence -> {
+              UnaryOperator<IdState> repair =
+                  state ->
+                      mayBeReverted(state, /* repairedCount= */ 0)
+                          ? LostOutcomes.restoreOutcomes(
+                              state.withRecord(
+                                  state.record().toBuilder().setRecoveryCount(recoveryCount)),
+                              evidence)
+                          : state;
+              var update =
+                  new Update<Empty>(
+                      reverted.transactionalId(),
+                      RegisterClient.NO_ACCOUNT,
+                      /* requestsLease= */ false,
+                      state -> new Decision<>(state.map(repair), Result.DONE),
+                      callback);
+              update.repairedCount = recoveryCount;
+              update.startAttempt();
+            }));
   }
 
   private void cacheState(long producerId, IdState state) {
@@ -360,6 +427,7 @@ final class IdRegisters {
    */
   private static WorkClass classifyChange(IdState previous, IdState next) {
     return next.getCurrentNumber() > previous.getCurrentNumber()
+            || next.record().getRecoveryCount() > previous.record().getRecoveryCount()
             || next.record().getSerializedSize() <= GUARANTEED_VALUE_BYTES
         ? WorkClass.FINISH
         : WorkClass.CONTINUE;

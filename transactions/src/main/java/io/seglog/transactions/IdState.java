@@ -62,7 +62,9 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
   static TransactionOutcome findOutcome(List<AbortInterval> aborts, long decidedNumber) {
     for (AbortInterval interval : aborts) {
       if (decidedNumber >= interval.getFirstNumber() && decidedNumber < getEnd(interval)) {
-        return TransactionOutcome.TRANSACTION_ABORTED;
+        return interval.getIsUnknown()
+            ? TransactionOutcome.TRANSACTION_UNKNOWN
+            : TransactionOutcome.TRANSACTION_ABORTED;
       }
     }
     return TransactionOutcome.TRANSACTION_COMMITTED;
@@ -411,10 +413,12 @@ record IdState(String transactionalId, TransactionalIdRecord record) {
     next.putOffsetConnectionsByGroupHash(groupHash, connectionNumber);
   }
 
-  private static TransactionalIdRecord.Builder abortCurrent(TransactionalIdRecord.Builder next) {
+  static TransactionalIdRecord.Builder abortCurrent(TransactionalIdRecord.Builder next) {
     long number = next.getCurrentNumber();
     int lastIndex = next.getAbortsCount() - 1;
-    if (lastIndex >= 0 && getEnd(next.getAborts(lastIndex)) == number) {
+    if (lastIndex >= 0
+        && !next.getAborts(lastIndex).getIsUnknown()
+        && getEnd(next.getAborts(lastIndex)) == number) {
       AbortInterval last = next.getAborts(lastIndex);
       next.setAborts(lastIndex, last.toBuilder().setCount(last.getCount() + 1));
     } else {

@@ -5,6 +5,7 @@ import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.Empty;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.runtime.Clock;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
@@ -39,12 +40,14 @@ public final class ListerSelector {
     startNanos = clock.getNanoTime();
     membership.listMembers().forEach(this::recordPresence);
     membership.addListener(rpc.getEnvironment().eventLoop(), this::recordPresence);
-    rpc.registerNotice(CoordinatorMethods.PING_LISTER, _ -> {});
+    rpc.registerMethod(
+        CoordinatorMethods.PING_LISTER,
+        call -> call.sendResponse(membership.getLocalMember().identity()));
   }
 
   /**
    * Reports whether this broker must list the transactions. It fails if the other broker that would
-   * does not answer, because the client may already know that it is dead.
+   * does not answer or has restarted, because the client may already know that it is dead.
    *
    * @param isAdvertised selects the brokers that the client can know
    */
@@ -64,8 +67,14 @@ public final class ListerSelector {
         CoordinatorMethods.PING_LISTER,
         Empty.getDefaultInstance(),
         CoordinatorMethods.TIMEOUT_NANOS,
-        // The answer may be from a new process, of which gossip has told this broker meanwhile.
-        result -> callback.accept(result.map(_ -> !isSettled(lister.get()))));
+        result ->
+            callback.accept(
+                result.flatMap(identity ->
+                    identity.equals(lister.get().identity())
+                        ? Result.ofValue(false)
+                        : Result.ofFailure(
+                            ErrorCode.UNREACHABLE,
+                            "brokerId=" + identity.getBrokerId() + " has restarted"))));
   }
 
   private boolean isSettled(Member member) {

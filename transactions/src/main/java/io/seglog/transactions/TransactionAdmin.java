@@ -2,8 +2,6 @@ package io.seglog.transactions;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
-import io.seglog.membership.ShardMap;
-import io.seglog.metadata.MetadataService;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
@@ -34,16 +32,11 @@ public final class TransactionAdmin {
   private final ListerSelector listerSelector;
 
   /** {@code rpc} belongs to the control loop. */
-  public TransactionAdmin(
-      RpcNode rpc,
-      Membership membership,
-      MetadataService metadata,
-      ShardMap shardMap,
-      TransactionCoordinator coordinator) {
+  public TransactionAdmin(RpcNode rpc, Membership membership, TransactionCoordinator coordinator) {
     this.rpc = rpc;
     this.membership = membership;
     this.coordinator = coordinator;
-    lister = new TransactionLister(rpc, membership, metadata, shardMap, coordinator);
+    lister = new TransactionLister(rpc, membership, coordinator);
     listerSelector = new ListerSelector(rpc, membership);
     rpc.registerMethod(
         TransactionMethods.LIST_TRANSACTIONS,

@@ -2,6 +2,8 @@ package io.seglog.transactions;
 
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
+import io.seglog.membership.ShardMap;
+import io.seglog.metadata.MetadataService;
 import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.operation.Registers;
 import io.seglog.metadata.register.RegisterClient;
@@ -43,6 +45,7 @@ public final class TransactionCoordinator {
   private final RpcNode rpc;
   private final Membership membership;
   private final CoordinatorSelector selector;
+  private final ShardSurvey shardSurvey;
   private final IdRegisters ids;
   private final AbortPages pages;
   private final ParticipantNotifier notifier;
@@ -53,15 +56,25 @@ public final class TransactionCoordinator {
 
   /** Registers the broker-only methods with {@code rpc}, which belongs to the control loop. */
   public TransactionCoordinator(
-      RpcNode rpc, RegisterClient registers, Membership membership, Settings settings) {
+      RpcNode rpc,
+      RegisterClient registers,
+      MetadataService metadata,
+      Membership membership,
+      ShardMap shardMap,
+      Settings settings) {
     this.rpc = rpc;
     this.membership = membership;
     Environment environment = rpc.getEnvironment();
     selector = new CoordinatorSelector(membership, environment.clock());
     notifier = new ParticipantNotifier(rpc, membership);
+    shardSurvey = new ShardSurvey(metadata, shardMap);
     ids =
         new IdRegisters(
-            environment, registers, membership.getLocalMember().identity(), this::publishState);
+            environment,
+            registers,
+            membership.getLocalMember().identity(),
+            new EvidenceSearch(rpc, membership, shardSurvey),
+            this::publishState);
     pages = new AbortPages(registers, ids);
     maxTimeoutMillis =
         TimeUnit.NANOSECONDS.toMillis(settings.getValue(TransactionSettings.MAX_TIMEOUT));
@@ -231,7 +244,8 @@ public final class TransactionCoordinator {
     long number = transaction.getNumber();
     Optional<TransactionOutcome> cached =
         ids.findCachedState(transaction.getProducerId())
-            .flatMap(state -> state.findOutcome(number));
+            .flatMap(state -> state.findOutcome(number))
+            .filter(outcome -> outcome != TransactionOutcome.TRANSACTION_UNKNOWN);
     if (cached.isPresent()) {
       callback.accept(Result.ofValue(cached.get()));
       return;
@@ -267,24 +281,22 @@ public final class TransactionCoordinator {
     } else if (number > issuer.getValue().getCurrentNumber()) {
       callback.accept(Result.ofValue(TransactionOutcome.TRANSACTION_ABORTED));
     } else {
+      Consumer<TransactionOutcome> report =
+          outcome -> {
+            if (outcome == TransactionOutcome.TRANSACTION_UNKNOWN) {
+              pages.readOperatorAbort(transaction, callback);
+            } else {
+              callback.accept(Result.ofValue(outcome));
+            }
+          };
       issuer
           .getValue()
           .findOutcome(number)
           .ifPresentOrElse(
-              outcome -> callback.accept(Result.ofValue(outcome)),
+              report,
               () ->
                   pages.readOutcome(
-                      issuer.getValue(),
-                      number,
-                      Result.forwardFailure(
-                          callback,
-                          outcome -> {
-                            if (outcome == TransactionOutcome.TRANSACTION_UNKNOWN) {
-                              pages.readOperatorAbort(transaction, callback);
-                            } else {
-                              callback.accept(Result.ofValue(outcome));
-                            }
-                          })));
+                      issuer.getValue(), number, Result.forwardFailure(callback, report)));
     }
   }
 
@@ -294,8 +306,7 @@ public final class TransactionCoordinator {
         producerId,
         issuer -> {
           if (issuer.isSuccess()) {
-            pages.writeOperatorAbort(
-                producerId, issuer.getValue().record().getUnpagedNumber(), callback);
+            pages.writeOperatorAbort(producerId, issuer.getValue().getCurrentNumber(), callback);
           } else if (issuer.hasErrorCode(ErrorCode.UNKNOWN_TRANSACTIONAL_ID)) {
             pages.writeOperatorAbort(producerId, Long.MAX_VALUE, callback);
           } else {
@@ -322,6 +333,10 @@ public final class TransactionCoordinator {
 
   void addHints(RegisterParticipantsRequest request) {
     notifier.addHints(request, ids);
+  }
+
+  ShardSurvey getShardSurvey() {
+    return shardSurvey;
   }
 
   IdRegisters getIds() {

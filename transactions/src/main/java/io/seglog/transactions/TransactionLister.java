@@ -5,24 +5,17 @@ import static java.util.stream.Collectors.toSet;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
-import io.seglog.membership.ShardMap;
-import io.seglog.metadata.MetadataService;
-import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.TopicNames;
 import io.seglog.protocol.TransactionNumbers;
-import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.BrokerInfo;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.OpenTransaction;
-import io.seglog.protocol.message.Operation;
 import io.seglog.protocol.message.RangeKey;
 import io.seglog.protocol.message.RangeProducer;
-import io.seglog.protocol.message.ShardInfo;
-import io.seglog.protocol.message.ShardTransactions;
 import io.seglog.protocol.message.TransactionKey;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -35,16 +28,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Lists open transactions. It asks every broker, and then every shard. By then, the segment of each
- * acknowledged batch is either sealed, so that the shard has its transaction, or the shard names
- * its leader. That process lists the transaction until it ends, also after it has lost the range.
+ * Lists open transactions. It asks every broker, and then {@linkplain ShardSurvey every shard}. A
+ * leader lists a transaction until it ends, also after it has lost the range.
  */
 public final class TransactionLister {
   private static final int MAX_CONCURRENT_CALL_COUNT = 128;
@@ -60,20 +51,11 @@ public final class TransactionLister {
 
   private final RpcNode rpc;
   private final Membership membership;
-  private final MetadataService metadata;
-  private final ShardMap shardMap;
   private final TransactionCoordinator coordinator;
   private final ConcurrencyLimiter localListings;
   private final ConcurrencyLimiter clusterListings;
 
-  TransactionLister(
-      RpcNode rpc,
-      Membership membership,
-      MetadataService metadata,
-      ShardMap shardMap,
-      TransactionCoordinator coordinator) {
-    this.metadata = metadata;
-    this.shardMap = shardMap;
+  TransactionLister(RpcNode rpc, Membership membership, TransactionCoordinator coordinator) {
     this.rpc = rpc;
     this.membership = membership;
     this.coordinator = coordinator;
@@ -123,77 +105,41 @@ public final class TransactionLister {
       String selectedId,
       List<TransactionListing> brokerListings,
       Consumer<TransactionListing> callback) {
-    List<ShardInfo> shards = shardMap.listShards();
-    var problems = new TreeSet<String>();
-    if (shards.isEmpty()) {
-      problems.add(Operations.SHARD_MAP_INCOMPLETE.getMessage());
-    }
-    Set<Long> listedIncarnations =
-        brokerListings.stream()
-            .map(listing -> listing.getBroker().getIncarnation())
-            .collect(toSet());
-    this.<ShardInfo, List<RangeProducer>>collectValues(
-        shards,
-        (shard, done) -> listShard(shard, listedIncarnations, problems, done),
-        sealedEntries ->
-            identifyTransactions(
-                selectedId,
-                sealedEntries.stream()
-                    .flatMap(List::stream)
-                    .filter(entry -> maySelectEntry(selectedId, entry)),
-                sealed -> {
-                  if (sealed.isFailure()) {
-                    problems.add(
-                        "the transactions of sealed segments are missing: "
-                            + sealed.getFailure().getCode());
-                  }
-                  Stream<OpenTransaction> parts =
-                      Stream.concat(
-                          brokerListings.stream()
-                              .flatMap(listing -> listing.getTransactionsList().stream()),
-                          sealed.isSuccess() ? sealed.getValue().stream() : Stream.empty());
-                  callback.accept(
-                      TransactionListing.newBuilder()
-                          .addAllTransactions(
-                              mergeTransactions(parts).stream()
-                                  .map(TransactionLister::removeOutdatedRanges)
-                                  .filter(open -> open.getRangesCount() > 0)
-                                  .toList())
-                          .addAllProblems(problems)
-                          .build());
-                }));
+    coordinator
+        .getShardSurvey()
+        .askShards(
+            /* searchedIdHashes= */ List.of(),
+            brokerListings.stream()
+                .map(listing -> listing.getBroker().getIncarnation())
+                .collect(toSet()),
+            report ->
+                identifyTransactions(
+                    selectedId,
+                    report.listings().stream()
+                        .flatMap(listing -> listing.getProducersList().stream())
+                        .filter(entry -> maySelectEntry(selectedId, entry)),
+                    sealed ->
+                        callback.accept(mergeListings(brokerListings, sealed, report.problems()))));
   }
 
-  /** Reports the shard's entries, and adds to {@code problems} what the listing lacks of it. */
-  private void listShard(
-      ShardInfo shard,
-      Set<Long> listedIncarnations,
-      Set<String> problems,
-      Consumer<List<RangeProducer>> callback) {
-    metadata.submitOperation(
-        Operation.newBuilder()
-            .setTransactionListingShardId(shard.getShardId())
-            .setIntervalEpoch(shard.getIntervalEpoch())
-            .build(),
-        CoordinatorMethods.TIMEOUT_NANOS,
-        result -> {
-          if (result.isFailure()) {
-            problems.add(
-                "the transactions of shard %d are missing: %s"
-                    .formatted(shard.getShardId(), result.getFailure().getCode()));
-            callback.accept(List.of());
-            return;
-          }
-          ShardTransactions listing = result.getValue().getTransactions();
-          for (BrokerIdentity leader : listing.getLeadersList()) {
-            if (!listedIncarnations.contains(leader.getIncarnation())) {
-              problems.add(
-                  "the transactions of broker %d are missing: the process that leads its active segments has not listed them"
-                      .formatted(leader.getBrokerId()));
-            }
-          }
-          callback.accept(listing.getProducersList());
-        });
+  private static TransactionListing mergeListings(
+      List<TransactionListing> brokerListings,
+      Result<List<OpenTransaction>> sealed,
+      Set<String> problems) {
+    var merged = TransactionListing.newBuilder().addAllProblems(problems);
+    if (sealed.isFailure()) {
+      merged.addProblems(
+          "the transactions of sealed segments are missing: " + sealed.getFailure().getCode());
+    }
+    Stream<OpenTransaction> parts =
+        Stream.concat(
+            brokerListings.stream().flatMap(listing -> listing.getTransactionsList().stream()),
+            sealed.isSuccess() ? sealed.getValue().stream() : Stream.empty());
+    mergeTransactions(parts).stream()
+        .map(TransactionLister::removeOutdatedRanges)
+        .filter(open -> open.getRangesCount() > 0)
+        .forEach(merged::addTransactions);
+    return merged.build();
   }
 
   private static boolean maySelectEntry(String selectedId, RangeProducer entry) {

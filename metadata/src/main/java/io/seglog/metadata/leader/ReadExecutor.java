@@ -156,6 +156,7 @@ final class ReadExecutor {
               OperationResult.newBuilder().setPrefixCount(count).build().toByteString()));
     } else if (read.operation().hasTransactionListingShardId()) {
       OpenTransactionScanner.scanShard(
+          read.operation().getSearchedIdHashesList(),
           context.getEventLoop(),
           state.getTopics(),
           result -> {

@@ -95,6 +95,15 @@ final class IntervalRebuilder {
           Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "a peer's earlier generation replied"));
       return;
     }
+    // Otherwise a quorum could serve a reverted value, and name only one recovery.
+    if (replies.stream()
+        .anyMatch(reply ->
+            reply.getStatus() == RegisterReply.Status.REBUILDING
+                && !reply.containsGenerations(reply.getShardId()))) {
+      callback.accept(
+          Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, "a peer has yet to record its generation"));
+      return;
+    }
     List<Integer> survivorIds =
         replies.stream()
             .filter(reply -> reply.getStatus() == RegisterReply.Status.GRANTED)

@@ -21,6 +21,7 @@ import io.seglog.runtime.Environment;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +32,8 @@ record Proposer(
     Environment environment,
     MetadataService metadata,
     BallotGenerator ballots,
-    AcceptorClock clock) {
+    AcceptorClock clock,
+    Map<Integer, Long> foundingTermsByShard) {
   /** The router resends an operation during this time, so it covers the election of a leader. */
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -150,6 +152,9 @@ record Proposer(
           if (result.isSuccess()) {
             RegisterReply reply = result.getValue().getRegister();
             ballots.observeBallot(reply.getPromise());
+            reply
+                .getGenerationsMap()
+                .forEach((id, term) -> foundingTermsByShard.merge(id, term, Math::max));
             if (reply.hasTimeMillis()) {
               clock.observeTime(reply.getTimeMillis());
             }

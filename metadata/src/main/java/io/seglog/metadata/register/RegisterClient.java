@@ -2,6 +2,7 @@ package io.seglog.metadata.register;
 
 import com.google.protobuf.ByteString;
 import io.seglog.metadata.MetadataService;
+import io.seglog.metadata.hosting.FoundingTerms;
 import io.seglog.metadata.operation.OperationValidator;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.metadata.operation.Registers;
@@ -12,6 +13,7 @@ import io.seglog.protocol.message.ScanRegisters;
 import io.seglog.protocol.message.ShardInfo;
 import io.seglog.runtime.Environment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,7 +72,8 @@ public final class RegisterClient {
             environment,
             metadata,
             new BallotGenerator(environment.clock(), incarnation, loopIndex),
-            new AcceptorClock(environment.clock()));
+            new AcceptorClock(environment.clock()),
+            new HashMap<>());
     acceptorMap = new AcceptorMap(shards);
   }
 
@@ -164,6 +167,20 @@ public final class RegisterClient {
    */
   public long getLatestMillis() {
     return proposer.clock().getLatestMillis();
+  }
+
+  /**
+   * Returns how often the acceptors of {@code hash} have been recovered, according to the replies
+   * so far. A value can revert only between two times at which this count differs by at least 2.
+   */
+  public int countRecoveries(int hash) {
+    Map<Integer, Long> foundingTerms = proposer.foundingTermsByShard();
+    if (foundingTerms.isEmpty()) {
+      return 0;
+    }
+    return acceptorMap.findAcceptors(hash).getValue().shardIds().stream()
+        .mapToInt(shardId -> FoundingTerms.getGeneration(foundingTerms.getOrDefault(shardId, 0L)))
+        .sum();
   }
 
   /**

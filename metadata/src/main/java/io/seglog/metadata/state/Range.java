@@ -7,13 +7,13 @@ import io.seglog.protocol.message.BrokerIdentity;
 import io.seglog.protocol.message.CompactionState;
 import io.seglog.protocol.message.ListSegments;
 import io.seglog.protocol.message.RangeState;
+import io.seglog.protocol.message.RangeTransactions;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.Seal;
 import io.seglog.protocol.message.SealAndOpen;
 import io.seglog.protocol.message.SegmentInfo;
 import io.seglog.protocol.message.SegmentPage;
 import io.seglog.protocol.message.TopicConfig;
-import io.seglog.protocol.message.TransactionEntry;
 import io.seglog.protocol.message.shard.ChainRecord;
 import io.seglog.protocol.message.shard.RangeRecord;
 import java.util.List;
@@ -116,9 +116,9 @@ public final class Range {
     return isIdle() && transactions.hasOpenEntries();
   }
 
-  /** Returns the transactions that are open at the sealed end. */
-  public List<TransactionEntry> listOpenTransactions() {
-    return transactions.toState().getOpenEntriesList();
+  /** Returns the transactions at the sealed end, without their aborts. */
+  public RangeTransactions getTransactionEntries() {
+    return transactions.toState();
   }
 
   SealedTransactions getTransactions() {

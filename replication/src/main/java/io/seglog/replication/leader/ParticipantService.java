@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seglog.metadata.TransactionResolver;
 import io.seglog.metadata.TransactionResolver.BatchSender;
 import io.seglog.metadata.TransactionResolver.BegunNumber;
+import io.seglog.protocol.EvidenceCollector;
 import io.seglog.protocol.Failures;
 import io.seglog.protocol.ParticipantMethods;
 import io.seglog.protocol.RangeId;
@@ -15,6 +16,8 @@ import io.seglog.protocol.message.BeginTransactionRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
+import io.seglog.protocol.message.ListEvidenceRequest;
+import io.seglog.protocol.message.ListEvidenceResponse;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListProducersResponse;
 import io.seglog.protocol.message.ParticipantOutcome;
@@ -28,6 +31,7 @@ import io.seglog.replication.producer.ProducerSnapshots;
 import io.seglog.replication.producer.ProducerTable;
 import io.seglog.replication.producer.Transaction;
 import io.seglog.runtime.limits.ConcurrencyLimiter;
+import io.seglog.runtime.loop.SlicedIteration;
 import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcCall;
@@ -94,6 +98,7 @@ public final class ParticipantService {
     rpc.registerNotice(ParticipantMethods.APPLY_OUTCOMES, this::applyOutcomes);
     rpc.registerMethod(ParticipantMethods.BEGIN_TRANSACTION, this::beginTransaction);
     rpc.registerMethod(ParticipantMethods.LIST_PRODUCERS, this::listProducers);
+    rpc.registerMethod(ParticipantMethods.LIST_EVIDENCE, this::listEvidence);
     Metrics metrics = context.getLoop().environment().metrics();
     metrics.registerGauge(
         "replication_open_transactions",
@@ -256,6 +261,30 @@ public final class ParticipantService {
             Result.forwardFailure(
                 call::sendResult,
                 loaded -> listRangeProducers((RangeLeaderStateMachine) loaded, call::sendResult)));
+  }
+
+  private void listEvidence(RpcCall<ListEvidenceRequest, ListEvidenceResponse> call) {
+    var collector = new EvidenceCollector(call.getRequest().getIdHashesList());
+    watchesByKey.forEach((key, watch) ->
+        collector.addOutcome(key.getProducerId(), key.getNumber(), watch.getOutcome()));
+    SlicedIteration.visitItems(
+        context.peers().getEventLoop(),
+        context.table().listRanges().iterator(),
+        range -> {
+          RangeParticipant participant = range.getParticipant();
+          return participant == null
+              ? 1
+              : 1
+                  + collector.addRange(
+                      participant.getTable().createSnapshot(Long.MAX_VALUE, context.getSeconds()));
+        },
+        () ->
+            call.sendResponse(
+                ListEvidenceResponse.newBuilder()
+                    .addAllEvidence(collector.listEvidence())
+                    .setIncarnation(
+                        context.getLoop().membership().getLocalMember().identity().getIncarnation())
+                    .build()));
   }
 
   /** Only the shard has the producer state of a range without an active segment. */

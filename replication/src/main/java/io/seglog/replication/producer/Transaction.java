@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** One transaction of one producer id in one range. */
 public final class Transaction {
   static final long NO_MARKER = Long.MAX_VALUE;
+  static final long NO_COMMIT = -1;
 
   final long producerId;
   final short producerEpoch;
@@ -14,6 +15,11 @@ public final class Transaction {
   long markerOffset = NO_MARKER;
   int openSeconds;
   int endSeconds;
+
+  /** The producer id's last committed number in the range when this object was created. */
+  long committedNumber = NO_COMMIT;
+
+  boolean hasCommitMarker;
 
   /** The first offset of the last lost batches that a scan has passed since it opened, or -1. */
   long gapOffset = -1;
@@ -49,6 +55,11 @@ public final class Transaction {
   /** Returns whether the range has no marker of the transaction, committed or not. */
   public boolean isOpen() {
     return markerOffset == NO_MARKER;
+  }
+
+  /** Returns the producer id's last number with a commit marker below {@code limitOffset}. */
+  long findCommittedNumber(long limitOffset) {
+    return hasCommitMarker && markerOffset < limitOffset ? number : committedNumber;
   }
 
   /** Takes the age of an earlier copy, because the age in a seal does not advance. */

@@ -221,6 +221,10 @@ public final class TransactionTable {
           TransactionEntry.newBuilder()
               .setProducerId(transaction.producerId)
               .setNumber(transaction.number);
+      long committedNumber = transaction.findCommittedNumber(limitOffset);
+      if (committedNumber != Transaction.NO_COMMIT) {
+        entry.setCommitDistance(transaction.number - committedNumber);
+      }
       if (transaction.markerOffset >= limitOffset) {
         openEntries.add(
             entry
@@ -261,6 +265,9 @@ public final class TransactionTable {
             entry.getNumber(),
             firstOffset,
             nowSeconds - entry.getAgeSeconds());
+    if (entry.hasCommitDistance()) {
+      transaction.committedNumber = entry.getNumber() - entry.getCommitDistance();
+    }
     latestByProducer.put(transaction.producerId, transaction);
     return transaction;
   }
@@ -274,6 +281,9 @@ public final class TransactionTable {
             batch.getBaseOffset(),
             nowSeconds);
     transaction.previous = latestByProducer.put(transaction.producerId, transaction);
+    if (transaction.previous != null) {
+      transaction.committedNumber = transaction.previous.findCommittedNumber(Long.MAX_VALUE);
+    }
     unstable.add(transaction);
     return transaction;
   }
@@ -283,6 +293,7 @@ public final class TransactionTable {
     transaction.markerOffset = markerOffset;
     transaction.endSeconds = nowSeconds;
     ended.add(transaction);
+    transaction.hasCommitMarker = !isAborted;
     if (isAborted && transaction.firstOffset < markerOffset) {
       aborts.add(
           AbortedIntervals.createInterval(

@@ -3,7 +3,6 @@ package io.seglog.simulation.coordinator;
 import static io.seglog.simulation.coordinator.WireProducer.startProducer;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
@@ -22,6 +21,7 @@ import io.seglog.simulation.recovery.ShardBackup;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,25 +133,70 @@ class TransactionRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("the remaining acceptor cannot tell a commit that it missed from none")
   void keepsCommitThatOnlyTwoRecoveredAcceptorsHad() {
     WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_2);
     TransactionKey key = producer.getFirstTransaction();
+    ShardBackup[] backups = {readBackup(topicShardId), readBackup((topicShardId + 1) % 3)};
+    List<SimulatedBroker> absent = killVotersOfThirdShard(producer);
     sendValues(producer, "committed");
-    ShardBackup first = readBackup(topicShardId);
-    ShardBackup second = readBackup((topicShardId + 1) % 3);
-    List<SimulatedBroker> absent = listVoters(getShard((topicShardId + 2) % 3)).toList();
-    absent.forEach(broker -> broker.getMachine().killProcess());
-    producer.closeConnections();
-    cluster.shards.runSeconds(5);
-    // A failure of these steps must not pass for the expected one.
-    assumeThat(producer.endTransaction(true)).isEqualTo(NONE);
+    assertThat(producer.endTransaction(true)).isEqualTo(NONE);
     cluster.shards.runSeconds(15);
+    assertThat(cluster.readCommittedValues(TOPIC)).containsExactly("committed");
     absent.forEach(SimulatedBroker::startIfStopped);
 
-    recoverShards(first, second);
+    recoverShards(backups);
 
     assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED);
+  }
+
+  @Test
+  @ExpectedToFail("no remaining disk tells a commit without a marker from none")
+  void keepsCommitWithoutMarkerThatOnlyTwoRecoveredAcceptorsHad() {
+    WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_2);
+    TransactionKey key = producer.getFirstTransaction();
+    ShardBackup[] backups = {readBackup(topicShardId), readBackup((topicShardId + 1) % 3)};
+    var _ = killVotersOfThirdShard(producer);
+    sendValues(producer, "committed");
+    // This is a commit whose notice is lost.
+    cluster.changeRecord(producer.id, record -> record.setCurrentNumber(key.getNumber() + 1));
+    List<SimulatedBroker> brokers = cluster.shards.cluster.getBrokers();
+    brokers.forEach(broker -> broker.getMachine().killProcess());
+    brokers.forEach(SimulatedBroker::startIfStopped);
+
+    recoverShards(backups);
+
+    assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED);
+  }
+
+  /** The new producer's fence is the first use of the register after the recovery. */
+  @ParameterizedTest
+  @EnumSource(names = {"VERSION_1", "VERSION_2"})
+  void guessesNoOutcomeThatOnlyTwoRecoveredAcceptorsHad(Protocol protocol) {
+    WireProducer producer = startProducer(cluster, "id", protocol);
+    TransactionKey first = producer.getFirstTransaction();
+    ShardBackup[] backups = {readBackup(topicShardId), readBackup((topicShardId + 1) % 3)};
+    List<SimulatedBroker> absent = killVotersOfThirdShard(producer);
+    for (String value : List.of("first", "second", "aborted")) {
+      sendValues(producer, value);
+      assertThat(producer.endTransaction(!value.equals("aborted"))).isEqualTo(NONE);
+    }
+    cluster.shards.runSeconds(15);
+    absent.forEach(SimulatedBroker::startIfStopped);
+    recoverShards(backups);
+
+    WireProducer successor = startProducer(cluster, "id", protocol);
+
+    // The range remembers only its last commit and its last transaction.
+    assertThat(LongStream.range(0, 3))
+        .map(index ->
+            cluster.resolveOutcome(first.toBuilder().setNumber(first.getNumber() + index).build()))
+        .containsExactly(
+            TransactionOutcome.TRANSACTION_UNKNOWN,
+            TransactionOutcome.TRANSACTION_COMMITTED,
+            TransactionOutcome.TRANSACTION_ABORTED);
+    sendValues(successor, "later");
+    assertThat(successor.endTransaction(true)).isEqualTo(NONE);
+    assertThat(cluster.readCommittedValues(TOPIC)).containsExactly("first", "second", "later");
   }
 
   @Test
@@ -174,6 +219,14 @@ class TransactionRecoveryTest {
     for (String value : values) {
       assertThat(producer.sendValue(TOPIC, value)).isEqualTo(NONE);
     }
+  }
+
+  private List<SimulatedBroker> killVotersOfThirdShard(WireProducer producer) {
+    List<SimulatedBroker> voters = listVoters(getShard((topicShardId + 2) % 3)).toList();
+    voters.forEach(broker -> broker.getMachine().killProcess());
+    producer.closeConnections();
+    cluster.shards.runSeconds(5);
+    return voters;
   }
 
   private ShardBackup readBackup(int shardId) {

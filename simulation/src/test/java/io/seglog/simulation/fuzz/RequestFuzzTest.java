@@ -25,6 +25,7 @@ import io.seglog.protocol.message.FetchAccessRequest;
 import io.seglog.protocol.message.ForwardedGroupRequest;
 import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.InspectRangeRequest;
+import io.seglog.protocol.message.ListEvidenceRequest;
 import io.seglog.protocol.message.ListProducersRequest;
 import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.LoadGroupRequest;
@@ -82,6 +83,8 @@ class RequestFuzzTest extends FuzzTestBase {
           Map.entry(
               MessageType.LIST_LOCAL_TRANSACTIONS, ListTransactionsRequest.getDefaultInstance()),
           Map.entry(MessageType.READ_LEASED_ID, ReadLeasedIdRequest.getDefaultInstance()),
+          Map.entry(
+              MessageType.LIST_TRANSACTION_EVIDENCE, ListEvidenceRequest.getDefaultInstance()),
           Map.entry(MessageType.PING_TRANSACTION_LISTER, Empty.getDefaultInstance()),
           Map.entry(MessageType.RESUME_LINK, ResumeLinkRequest.getDefaultInstance()),
           Map.entry(MessageType.COMPARE_SEGMENTS, CompareSegmentsRequest.getDefaultInstance()),
