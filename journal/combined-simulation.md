@@ -41,7 +41,7 @@ Of 216 further seeds from 3001, four failed. The aim of 10,000 was not reached.
 |---|---|---|---|
 | 3075 | The status named full registers after the load. | The workload freed the ids only if one new id was refused, and that one had shards with room. | Fixed in the workload |
 | 3107, 3171 | `state_bytes` reached 1.9 and 1.4 times `state.bytes`, with 0.7 and 1.1 MB of groups. | Only `group.memory.bytes` refuses groups, and these seeds leave it at 64 MiB. The description of `state.bytes` says that it refuses them too. | [Fixed](bugs/groups-exceed-state-limit.md) |
-| 3213 | A version 1 batch got `OUT_OF_ORDER_SEQUENCE_NUMBER` in a recreated topic just after a recovery. | Not established. An earlier topic of that name may have returned, which the manual allows. | Open, for lack of time |
+| 3213 | A version 1 batch got `OUT_OF_ORDER_SEQUENCE_NUMBER` in a recreated topic. | A late batch of an earlier transaction had set the sequence. | [Fixed](bugs/late-batch-joins-transaction-in-recreated-topic.md) |
 
 ## Cost
 

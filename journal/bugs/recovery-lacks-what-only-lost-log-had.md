@@ -5,7 +5,7 @@
 **Found by:** reading the documents, which stated these as limits.
 
 **Symptom:** After a recovery, deleted topics return, and offsets and configs revert. A later topic can lose its name and its empty last ranges. Records that only a returning broker holds are not served.
-After the recovery of two acceptors, a committed transaction can be aborted in the ranges that have no marker yet.
+After the recovery of two acceptors, a committed transaction of which no range remembers a marker is aborted.
 
 **Cause:** Each case has two histories that leave the same disks, or would need a new stored format.
 
@@ -15,11 +15,11 @@ After the recovery of two acceptors, a committed transaction can be aborted in t
 | Offsets and configs revert | A later commit or change and none leave the same replicas. |
 | Records of a returning broker | Consumers may have crossed the gap in which they lie, and would miss them or get them out of order. [Serving them](#records-in-a-gap) would give wrong answers instead. |
 | A majority behind a partition acknowledges appends | It cannot tell a recovery on the other side from an ordinary partition, in which it must serve. |
-| A commit that two recovered acceptors had | To the third, a missed commit and an open transaction are equal. Only a marker in some range tells them apart. A search of all ranges for it was not attempted. |
+| A commit that two recovered acceptors had | To the third, a missed commit and an open transaction are equal. Only a marker in some range tells them apart, for which [the id's first use searches](recovered-register-aborts-committed-transaction.md). |
 
 **Fix:** None for these. What is not served stays on disk, also [through a decommission](decommission-deletes-unlisted-replicas.md), and the report lists each kind of loss.
 
-**Test:** Expected to fail: `UnlistedReplicaTest.servesRecordsOfReturnedBrokers` and `TransactionRecoveryTest.keepsCommitThatOnlyTwoRecoveredAcceptorsHad`.
+**Test:** Expected to fail: `UnlistedReplicaTest.servesRecordsOfReturnedBrokers` and `TransactionRecoveryTest.keepsCommitWithoutMarkerThatOnlyTwoRecoveredAcceptorsHad`.
 
 ## Records in a gap
 
