@@ -49,9 +49,8 @@ final class ReadLeaseTest {
 
     commitTransactions(producer, transactionCount);
 
-    // Without a lease, each range reads three shards. A version 1 addition looks its topic up.
-    assertThat(countShardReads() - startCount)
-        .isLessThan((protocol == Protocol.VERSION_1 ? 5L : 1L) * transactionCount);
+    // Without a lease, each of the two ranges reads three shards per transaction.
+    assertThat(countShardReads() - startCount).isLessThan(transactionCount);
   }
 
   @ParameterizedTest(name = "protocol={0}, endsOnHolder={1}")
