@@ -19,6 +19,9 @@ A name is written after its segment has opened, so no append waits. It is lost o
 A tombstone deletes a topic in a recovery, so it must be proof. It is sent when the removal has been applied, which follows its commit. But a recovery that did not see it may have restored the topic, and clients may have written it since.
 A tombstone therefore counts only in the generation that wrote it. Even then, the replicas that remain are kept until `resume-cleanup --delete-unlisted`.
 
+A stored name has the same danger, which I first overlooked. It gives the name to a later topic, and so removes the source's topic of that name, which an earlier recovery may have restored. The name's epoch must now exceed
+every epoch of that topic, and not only its first (`RecoveryEvidenceTest.replacesNoRestoredTopicByItsUnlistedSuccessor`).
+
 ## Cost
 
 One thread per data loop. While segments of new topics open, or topics are deleted, a loop has about two more fsyncs per second, each of at least 4 KiB. A deletion sends five notices, which are batched by broker.

@@ -74,15 +74,17 @@ public final class ShardInventory {
     tombstones.stream()
         .filter(tombstone -> tombstone.getShardFirstEpoch() == firstEpoch)
         .forEach(tombstone -> topicIds.add(TopicId.fromKey(tombstone.getTopicId())));
-    for (RangeId rangeId : getRangeIds()) {
-      if (topicIds.contains(rangeId.getTopicId())
-          && listCopies(rangeId).stream()
-              .anyMatch(
-                  copy -> copy.replica().getEpoch() >= firstEpoch + ShardRebuilder.EPOCH_MARGIN)) {
-        topicIds.remove(rangeId.getTopicId());
-      }
-    }
+    topicIds.removeIf(topicId -> findMaxEpoch(topicId) >= firstEpoch + ShardRebuilder.EPOCH_MARGIN);
     return topicIds;
+  }
+
+  /** Returns the highest epoch of a replica of the topic, or 0. */
+  int findMaxEpoch(TopicId topicId) {
+    return entriesByRange.tailMap(topicId.getRangeId(0)).keySet().stream()
+        .takeWhile(rangeId -> rangeId.getTopicId().equals(topicId))
+        .flatMap(rangeId -> listCopies(rangeId).stream())
+        .mapToInt(copy -> copy.replica().getEpoch())
+        .reduce(0, Math::max);
   }
 
   /** Returns a time that follows every listed append, provided that one clock is right. */

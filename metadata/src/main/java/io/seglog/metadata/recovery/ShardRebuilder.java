@@ -99,7 +99,7 @@ public final class ShardRebuilder {
     removeDeletedTopics(deletedIds);
     var existingIds = new TreeSet<>(foundRangeCounts.keySet());
     existingIds.removeAll(deletedIds);
-    new TopicAdopter(state, recovered, report)
+    new TopicAdopter(state, inventory, recovered, report)
         .addUnknownTopics(existingIds, inventory.getNamesByTopic());
     List<Topic> topics = List.copyOf(state.getTopics().listTopics());
     boolean mayLag =

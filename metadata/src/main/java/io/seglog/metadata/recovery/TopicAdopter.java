@@ -14,11 +14,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Adds the topics that have data replicas, and that the source of a recovery lacks. */
 record TopicAdopter(
-    ShardState state, RecoveredState recovered, ShardRecoveryReport.Builder report) {
+    ShardState state,
+    ShardInventory inventory,
+    RecoveredState recovered,
+    ShardRecoveryReport.Builder report) {
   static final int MAX_REPORTED_NAME_COUNT = 100;
 
   /**
@@ -49,7 +53,7 @@ record TopicAdopter(
   private void addNamedTopic(TopicId topicId, ObservedTopicName observed) {
     Topic namesake = state.getTopics().findTopic(observed.getName());
     if (namesake != null) {
-      if (observed.getEpoch() <= namesake.getFirstEpoch()) {
+      if (observed.getEpoch() <= findMaxEpoch(namesake)) {
         return;
       }
       recovered.removeTopic(namesake);
@@ -59,6 +63,15 @@ record TopicAdopter(
     if (report.getAddedTopicNamesCount() < MAX_REPORTED_NAME_COUNT) {
       report.addAddedTopicNames(observed.getName());
     }
+  }
+
+  /**
+   * A recovery that has restored a deleted topic raises its epochs above those of its successor.
+   */
+  private int findMaxEpoch(Topic topic) {
+    return IntStream.range(0, topic.getRangeCount())
+        .map(index -> topic.getRange(index).getEpoch())
+        .reduce(Math.max(topic.getFirstEpoch(), inventory.findMaxEpoch(topic.getId())), Math::max);
   }
 
   private void addUnnamedTopic(TopicId topicId) {

@@ -248,6 +248,43 @@ class RecoveryEvidenceTest {
     fixture.verifyAllRecords();
   }
 
+  /** The returned brokers have the name of a successor that the first recovery did not see. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacesNoRestoredTopicByItsUnlistedSuccessor(boolean usesBackup) {
+    var fixture = new RecoveryFixture(SEED, 5);
+    TopicKey restoredId = fixture.createTopic(TOPIC, 1, Map.of()).getTopicId();
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    List<SimulatedBroker> others = fixture.listMinority();
+    others.forEach(broker -> broker.getMachine().killProcess());
+    List<SimulatedBroker> absent = fixture.listOtherBrokers(others);
+    fixture.runSeconds(15);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    fixture.createTopic(TOPIC, 1, Map.of());
+    fixture.appendRecords(TOPIC, 1, 3);
+    fixture.runSeconds(1);
+    absent.forEach(broker -> broker.getMachine().killProcess());
+    others.forEach(SimulatedBroker::startIfStopped);
+    IntStream.range(0, 3).forEach(_ -> fixture.cluster.addBroker());
+    fixture.runSeconds(20);
+    fixture.recoverShard();
+    absent.forEach(SimulatedBroker::startIfStopped);
+    fixture.awaitHealth();
+    fixture.restartProducer();
+    fixture.appendRecords(TOPIC, 1, 3);
+
+    if (usesBackup) {
+      recoverFromBackup(fixture, backup);
+    } else {
+      fixture.destroyRaftFiles(fixture.listMajority());
+      fixture.recoverShard();
+    }
+
+    assertThat(fixture.listTopics())
+        .extracting(TopicSummary::getName, TopicSummary::getTopicId)
+        .contains(tuple(TOPIC, restoredId));
+  }
+
   private static ShardRecoveryReport recoverFromBackup(
       RecoveryFixture fixture, ShardBackup backup) {
     ShardInfo shard = fixture.getShard();
