@@ -75,9 +75,9 @@ final class NettyNetwork implements Network {
   public Cancellable listen(Address address, Function<Connection, ConnectionHandler> acceptor)
       throws IOException {
     Channel listener = Transport.createServerChannel();
-    var queuePolicy = new AcceptQueuePolicy();
+    var queuePolicy = new AcceptQueuePolicy(backlog -> Transport.setBacklog(listener, backlog));
     listener.config().setOption(ChannelOption.SO_REUSEADDR, true);
-    listener.config().setRecvByteBufAllocator(new BatchAcceptPolicy());
+    listener.config().setRecvByteBufAllocator(new BatchAcceptPolicy(System::nanoTime));
     listener
         .pipeline()
         .addLast(

@@ -16,6 +16,9 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.Socket;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Method;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -28,14 +31,38 @@ final class Transport {
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
 
+  /** Initialized on first use, which needs epoll. */
+  private static final class EpollFlagMethods {
+    static final Method SET = findMethod("setFlag");
+    static final Method CLEAR = findMethod("clearFlag");
+
+    private static Method findMethod(String name) {
+      try {
+        Method method =
+            Class.forName("io.netty.channel.epoll.AbstractEpollChannel")
+                .getDeclaredMethod(name, int.class);
+        method.setAccessible(true);
+        return method;
+      } catch (ReflectiveOperationException e) {
+        throw new IllegalStateException("Netty's epoll channel lacks method=" + name, e);
+      }
+    }
+  }
+
   private Transport() {}
 
   static IoHandlerFactory createIoHandlerFactory() {
     return USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
+  /** The connecting side always sends first, so its first bytes also end the TCP handshake. */
   static Channel createSocketChannel() {
-    return USES_EPOLL ? new EpollSocketChannel() : new NioSocketChannel();
+    if (!USES_EPOLL) {
+      return new NioSocketChannel();
+    }
+    var socket = new EpollSocketChannel();
+    socket.config().setTcpQuickAck(false);
+    return socket;
   }
 
   static ServerChannel createServerChannel() {
@@ -112,13 +139,23 @@ final class Transport {
   private static void setEpollFlag(Channel channel, IntSupplier flag, boolean enabled) {
     if (channel instanceof EpollSocketChannel && channel.isActive()) {
       try {
-        Method method =
-            Class.forName("io.netty.channel.epoll.AbstractEpollChannel")
-                .getDeclaredMethod(enabled ? "setFlag" : "clearFlag", int.class);
-        method.setAccessible(true);
-        method.invoke(channel, flag.getAsInt());
+        (enabled ? EpollFlagMethods.SET : EpollFlagMethods.CLEAR).invoke(channel, flag.getAsInt());
       } catch (ReflectiveOperationException e) {
         throw new IllegalStateException("cannot change the epoll flags of channel=" + channel, e);
+      }
+    }
+  }
+
+  /**
+   * Makes the kernel ignore connection attempts while {@code backlog} connections wait to be
+   * accepted. It applies {@code somaxconn} instead if that is lower.
+   */
+  static void setBacklog(Channel listener, int backlog) {
+    if (listener instanceof EpollServerSocketChannel socket && socket.isOpen()) {
+      try {
+        ((Socket) socket.fd()).listen(backlog);
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot set backlog=" + backlog + " of " + listener, e);
       }
     }
   }

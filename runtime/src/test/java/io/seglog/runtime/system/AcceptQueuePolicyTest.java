@@ -6,7 +6,24 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class AcceptQueuePolicyTest {
-  private final AcceptQueuePolicy policy = new AcceptQueuePolicy();
+  private int backlog = AcceptQueuePolicy.UNLIMITED_BACKLOG;
+  private final AcceptQueuePolicy policy = new AcceptQueuePolicy(value -> backlog = value);
+
+  @Test
+  void limitsBacklogToTheAdmissionRateFromCollapseUntilTheQueueIsShort() {
+    for (int count = 0; count < 15; count++) {
+      policy.shouldDiscard(/* closedByPeer= */ true, 2000, 0);
+    }
+    assertThat(backlog).isEqualTo(AcceptQueuePolicy.UNLIMITED_BACKLOG);
+    policy.shouldDiscard(/* closedByPeer= */ true, 2000, 0);
+    assertThat(backlog).isEqualTo(128);
+
+    admitConnections(/* startMillis= */ 0, /* endMillis= */ 5000, /* waitMillis= */ 400);
+    assertThat(backlog).as("backlog at 1,000 admissions per second").isBetween(390, 410);
+
+    admitConnections(/* startMillis= */ 5000, /* endMillis= */ 7100, /* waitMillis= */ 1);
+    assertThat(backlog).isEqualTo(AcceptQueuePolicy.UNLIMITED_BACKLOG);
+  }
 
   @Test
   void keepsWaitingClientsAndThoseThatClosedEarly() {
@@ -27,5 +44,12 @@ class AcceptQueuePolicyTest {
 
     long laterNanos = TimeUnit.SECONDS.toNanos(3);
     assertThat(policy.shouldDiscard(/* closedByPeer= */ false, 1100, laterNanos)).isFalse();
+  }
+
+  private void admitConnections(long startMillis, long endMillis, long waitMillis) {
+    for (long millis = startMillis; millis < endMillis; millis++) {
+      long nowNanos = TimeUnit.MILLISECONDS.toNanos(millis);
+      assertThat(policy.shouldDiscard(/* closedByPeer= */ false, waitMillis, nowNanos)).isFalse();
+    }
   }
 }
