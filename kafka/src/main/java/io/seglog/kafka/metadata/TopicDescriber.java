@@ -8,7 +8,6 @@ import io.seglog.kafka.cluster.TopicDirectory;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.membership.Member;
 import io.seglog.protocol.Result;
-import io.seglog.protocol.message.Liveness;
 import io.seglog.protocol.message.Route;
 import io.seglog.protocol.message.TopicInfo;
 import io.seglog.protocol.message.TopicSummary;
@@ -16,7 +15,6 @@ import io.seglog.security.AuditLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
@@ -29,27 +27,23 @@ record TopicDescriber(
     AdapterContext context,
     TopicDirectory directory,
     TopicCreator creator,
-    RecoveryRequester recoveries,
+    FailoverPoller failovers,
     ReplicaLister replicas) {
   private static final Route UNKNOWN_ROUTE =
       Route.newBuilder().setLeaderId(MetadataResponse.NO_LEADER_ID).build();
-  private static final long FAILOVER_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final long FAILOVER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
   TopicDescriber(
       AdapterContext context,
       TopicDirectory directory,
       TopicCreator creator,
-      RecoveryRequester recoveries) {
-    this(context, directory, creator, recoveries, new ReplicaLister(context.getMembership()));
+      FailoverPoller failovers) {
+    this(context, directory, creator, failovers, new ReplicaLister(context.getMembership()));
   }
 
   /** Reports never inline. */
   void lookUpTopic(TopicSelector topic, Consumer<TopicLookup> callback) {
-    lookUpLeaders(
-        topic,
-        context.getNanoTime() + FAILOVER_TIMEOUT_NANOS,
-        result -> callback.accept(new TopicLookup(topic, result)));
+    failovers.lookUpLeaders(
+        directory, topic, result -> callback.accept(new TopicLookup(topic, result)));
   }
 
   MetadataResponseTopic describeResult(TopicSelector topic, Result<TopicInfo> result) {
@@ -75,39 +69,6 @@ record TopicDescriber(
         .setName(topic.findName())
         .setTopicId(topic.id())
         .setErrorCode(error.code());
-  }
-
-  /**
-   * Waits briefly for the successor of a leader that has just failed. A client that is told the old
-   * leader doubles its retry delay each time, and would learn of the new one up to a second late.
-   */
-  private void lookUpLeaders(
-      TopicSelector topic, long deadlineNanos, Consumer<Result<TopicInfo>> callback) {
-    directory.lookUpTopic(
-        topic,
-        result -> {
-          if (result.isSuccess()) {
-            recoveries.requestRecoveries(result.getValue());
-          }
-          if (result.isSuccess()
-              && deadlineNanos - context.getNanoTime() > 0
-              && result.getValue().getRoutesList().stream().anyMatch(this::isInFailover)) {
-            context
-                .getEventLoop()
-                .schedule(
-                    FAILOVER_RETRY_DELAY_NANOS,
-                    () -> lookUpLeaders(topic, deadlineNanos, callback));
-          } else {
-            callback.accept(result);
-          }
-        });
-  }
-
-  private boolean isInFailover(Route route) {
-    Member leader = context.getMembership().findMember(route.getLeaderId());
-    return leader != null
-        && leader.liveness() != Liveness.ALIVE
-        && context.getNanoTime() - leader.livenessSinceNanos() < FAILOVER_TIMEOUT_NANOS;
   }
 
   MetadataResponseTopic describeRoutes(TopicInfo topic) {
