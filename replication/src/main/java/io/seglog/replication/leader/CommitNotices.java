@@ -3,6 +3,7 @@ package io.seglog.replication.leader;
 import io.netty.buffer.ByteBuf;
 import io.seglog.replication.peer.PeerContext;
 import io.seglog.replication.peer.ReplicationFrames;
+import io.seglog.runtime.Clock;
 import io.seglog.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,11 +18,21 @@ final class CommitNotices {
   /** A notice waits for between one and two of these intervals. */
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
+  /**
+   * With commits this far apart on average, waiting would cost a wakeup and rarely save a frame.
+   */
+  private static final long SPARSE_INTERVAL_NANOS = 4 * CHECK_INTERVAL_NANOS;
+
+  private static final int AVERAGED_INTERVAL_COUNT = 8;
+
   private final EventLoop eventLoop;
+  private final Clock clock;
   private final FollowerLink link;
   private final LinkConnection connection;
   private final LongAdder extraFrameCount;
   private final List<ReplicatedSegment> segments = new ArrayList<>();
+  private long lastCommitNanos;
+  private long meanIntervalNanos;
   private boolean checkScheduled;
   private boolean writtenSinceCheck;
 
@@ -29,6 +40,8 @@ final class CommitNotices {
     this.connection = connection;
     this.link = link;
     eventLoop = context.getEventLoop();
+    clock = context.loop().environment().clock();
+    lastCommitNanos = clock.getNanoTime();
     extraFrameCount =
         context.registerCounter(
             "replication_commit_notice_frames",
@@ -38,7 +51,14 @@ final class CommitNotices {
   void addSegment(ReplicatedSegment segment) {
     if (segment.markUnpublished(link)) {
       segments.add(segment);
-      scheduleCheck();
+      if (segments.size() > 1) {
+        return;
+      }
+      if (recordCommit()) {
+        requestFrame();
+      } else {
+        scheduleCheck();
+      }
     }
   }
 
@@ -56,6 +76,21 @@ final class CommitNotices {
     writtenSinceCheck = true;
   }
 
+  /** Returns whether commits are sparse. One long pause does not make them so. */
+  private boolean recordCommit() {
+    long nowNanos = clock.getNanoTime();
+    long intervalNanos = Math.min(nowNanos - lastCommitNanos, 4 * SPARSE_INTERVAL_NANOS);
+    meanIntervalNanos += (intervalNanos - meanIntervalNanos) / AVERAGED_INTERVAL_COUNT;
+    lastCommitNanos = nowNanos;
+    return meanIntervalNanos >= SPARSE_INTERVAL_NANOS;
+  }
+
+  private void requestFrame() {
+    if (connection.requestFrame()) {
+      extraFrameCount.increment();
+    }
+  }
+
   private void scheduleCheck() {
     if (!checkScheduled) {
       checkScheduled = true;
@@ -71,8 +106,8 @@ final class CommitNotices {
     }
     if (writtenSinceCheck) {
       scheduleCheck();
-    } else if (connection.requestFrame()) {
-      extraFrameCount.increment();
+    } else {
+      requestFrame();
     }
   }
 }

@@ -93,6 +93,22 @@ class FollowerReadTest {
         .isBetween(1L, 3L);
   }
 
+  @Test
+  void sendsSparseNoticesWithoutTimer() {
+    fixture.<TopicInfo>requireSuccess(callback ->
+        fixture.admin.alterTopic(
+            TOPIC, 0, Map.of("segment.bytes", "100000000"), Set.of(), callback));
+    startConsumer();
+    for (int i = 0; i < 10; i++) {
+      fixture.appendRecords(1);
+      fixture.simulator.runFor(Duration.ofMillis(100));
+    }
+
+    fixture.appendRecords(1);
+
+    awaitRecords(Duration.ofMillis(3));
+  }
+
   /** All three replicas sync the batch, but the leader hears of none of the other two. */
   @Test
   void servesNoBatchThatLeaderHasNotCommitted() {
