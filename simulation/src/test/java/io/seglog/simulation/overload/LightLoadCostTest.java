@@ -61,7 +61,7 @@ class LightLoadCostTest {
 
   private static void appendRecord(ProducerCore producer, int rangeIndex) {
     producer.send(
-        ProducerRecord.of("wide", new byte[100]).withRangeIndex(rangeIndex),
+        ProducerRecord.of("wide", new byte[1000]).withRangeIndex(rangeIndex),
         new SendCallback() {
           @Override
           public void onAcknowledged(RangeId rangeId, long offset) {}
