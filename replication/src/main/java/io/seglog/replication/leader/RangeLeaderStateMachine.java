@@ -441,7 +441,12 @@ final class RangeLeaderStateMachine extends RangeView {
    * Returns false if the range is already in a transition.
    */
   boolean startPlannedRoll(@Nullable RollTarget target) {
-    if (isInTransition()) {
+    return startPlannedRoll(target, /* isOptional= */ target != null);
+  }
+
+  /** With {@code isOptional}, a slow shard cancels the roll, and the caller plans it again. */
+  boolean startPlannedRoll(@Nullable RollTarget target, boolean isOptional) {
+    if (isInTransition() || (isOptional && context.shard().defersRolls(getRangeId()))) {
       return false;
     }
     rollPending = true;
@@ -454,7 +459,9 @@ final class RangeLeaderStateMachine extends RangeView {
         result -> {
           rollPending = false;
           updateTransitionCount();
-          if (result.isFailure() || getState().getEpoch() != epoch) {
+          if (result.isFailure()
+              || getState().getEpoch() != epoch
+              || (isOptional && context.shard().defersRolls(getRangeId()))) {
             return;
           }
           if (phase == Phase.WRITING) {

@@ -235,7 +235,7 @@ final class RollScheduler {
       DueRoll roll = dueRolls.remove();
       if (isStillDue(roll, offer)
           && admitRoll(roll.range())
-          && roll.range().startPlannedRoll(null)) {
+          && roll.range().startPlannedRoll(null, context.planner().areRollsOptional())) {
         decommissionPace.recordRollStart(roll.range(), context.getTick());
         remainingRolls--;
         if (!handingOver) {

@@ -32,6 +32,8 @@ final class ShardCalls {
   private final MetadataService metadata;
   private final PeerContext context;
   private final Map<Integer, ShardActivity> activitiesByShard = new HashMap<>();
+  private final ShardLatency.Baseline urgentBaseline = new ShardLatency.Baseline();
+  private final ShardLatency.Baseline deferrableBaseline = new ShardLatency.Baseline();
 
   private long successCount;
 
@@ -62,11 +64,16 @@ final class ShardCalls {
     }
 
     private Call start(boolean deferrable) {
+      long startNanos = getNanoTime();
       submitOperation(
           rangeId,
           operation.setDeferrable(deferrable),
           timeoutNanos,
           result -> {
+            getActivity(rangeId)
+                .latency
+                .recordOperation(
+                    deferrable ? deferrableBaseline : urgentBaseline, startNanos, getNanoTime());
             boolean isLastCopy = deferrable == operation.getDeferrable();
             if (!isDone && (result.isSuccess() || isLastCopy)) {
               isDone = true;
@@ -85,6 +92,11 @@ final class ShardCalls {
   ShardActivity getActivity(RangeId rangeId) {
     return activitiesByShard.computeIfAbsent(
         metadata.getShardId(rangeId.getTopicId().getNameHash()), _ -> new ShardActivity(context));
+  }
+
+  /** Returns whether an optional roll of {@code rangeId} should wait, because its shard is slow. */
+  boolean defersRolls(RangeId rangeId) {
+    return getActivity(rangeId).latency.defersRolls(getNanoTime());
   }
 
   /** Returns how many operations any shard has executed for this loop. */
@@ -142,6 +154,10 @@ final class ShardCalls {
         Operation.newBuilder().setUpdateReplica(update),
         TIMEOUT_NANOS,
         _ -> {});
+  }
+
+  private long getNanoTime() {
+    return context.loop().environment().clock().getNanoTime();
   }
 
   private void submitOperation(
