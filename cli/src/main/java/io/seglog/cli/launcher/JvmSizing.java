@@ -128,6 +128,10 @@ record JvmSizing(int hostCoreCount, long hostMemoryBytes) {
       jvmOptions.addAll(SMALL_NODE_OPTIONS);
     } else if (!small) {
       jvmOptions.addAll(readLargeNodeOptions());
+      if (coreCount == 1) {
+        // On one busy core, compilers with a low priority leave the code interpreted.
+        jvmOptions.add("-XX:ThreadPriorityPolicy=0");
+      }
       jvmOptions.add("-Xmn" + Math.min(heapMib / 8, (long) YOUNG_MIB_PER_CORE * coreCount) + "m");
     }
     // After each wakeup the TLB is cold, so huge pages matter most to a broker with little load.

@@ -41,6 +41,9 @@ public class BrokerLink {
   private static final int MAX_PING_DELAY_TICKS = 20;
   private static final int MIN_SILENCE_LIMIT_TICKS = 6;
   private static final int MAX_SILENCE_LIMIT_TICKS = 200;
+  private static final int SLOW_LIMIT_FACTOR = 8;
+  private static final int MAX_SLOW_LIMIT_TICKS = 50;
+  private static final long SLOW_LIMIT_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final int MIN_PROBE_LIMIT_TICKS = 15;
   private static final int MAX_PROBE_LIMIT_DOUBLINGS = 3;
   private static final int FAILOVER_CONNECT_LIMIT_TICKS = 30;
@@ -99,6 +102,11 @@ public class BrokerLink {
 
   private int silenceLimitTicks = MIN_SILENCE_LIMIT_TICKS;
   private long lastLongSilenceNanos;
+
+  /** On a control link, the limit for all links to its broker that its late answers have caused. */
+  private int slowLimitTicks;
+
+  private long slowAnswerNanos;
 
   /** Why the link is unavailable, or null if it is available. */
   private @Nullable Failure outage;
@@ -345,12 +353,32 @@ public class BrokerLink {
       scheduleIdleTimeout(temporary ? TEMPORARY_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
     } else if (openChannel.getReceivedFrameCount() != checkedFrameCount
         || openChannel.getUndeliveredBytes() != checkedUndeliveredBytes) {
+      if (silentTicks > PING_AFTER_TICKS && outage == null && checkedFrameCount > 0) {
+        recordSlowAnswer(silentTicks - PING_AFTER_TICKS);
+      }
       silentTicks = -getExtraPingDelayTicks();
     } else {
       countSilentTick(openChannel);
     }
     checkedFrameCount = openChannel.getReceivedFrameCount();
     checkedUndeliveredBytes = openChannel.getUndeliveredBytes();
+  }
+
+  /** A broker whose answers are late is probably overloaded, and its next ones may be later. */
+  private void recordSlowAnswer(int delayTicks) {
+    BrokerLink controlLink = getControlLink();
+    int limitTicks =
+        Math.min(MAX_SLOW_LIMIT_TICKS, MIN_SILENCE_LIMIT_TICKS + SLOW_LIMIT_FACTOR * delayTicks);
+    if (limitTicks >= controlLink.getSlowLimitTicks()) {
+      controlLink.slowLimitTicks = limitTicks;
+      controlLink.slowAnswerNanos = getNanoTime();
+    }
+  }
+
+  /** Returns a limit that halves every {@code SLOW_LIMIT_HALF_LIFE_NANOS}. */
+  private int getSlowLimitTicks() {
+    long halvingCount = (getNanoTime() - slowAnswerNanos) / SLOW_LIMIT_HALF_LIFE_NANOS;
+    return slowLimitTicks >> Math.clamp(halvingCount, 0, Integer.SIZE - 1);
   }
 
   private void scheduleIdleTimeout(long timeoutNanos) {
@@ -468,7 +496,8 @@ public class BrokerLink {
     }
     // Under congestion all links are slow, and replacing their connections would sustain it.
     double congestionTicks = context.getFalseTimeouts().getCount() / FALSE_TIMEOUTS_PER_TICK;
-    return Math.max(silenceLimitTicks, minLimitTicks)
+    int slowTicks = probing ? 0 : getControlLink().getSlowLimitTicks();
+    return Math.max(Math.max(silenceLimitTicks, slowTicks), minLimitTicks)
         + (int) Math.min(MAX_CONGESTION_TICKS, congestionTicks);
   }
 

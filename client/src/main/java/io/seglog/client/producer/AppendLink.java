@@ -13,6 +13,8 @@ import io.seglog.protocol.TopicId;
 import io.seglog.protocol.frame.AppendFrames;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.Route;
+import io.seglog.runtime.Cancellable;
+import io.seglog.runtime.Environment;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,21 +26,32 @@ import org.jspecify.annotations.Nullable;
 
 /** One producer's connection to one data loop, with the batches that await a reply on it. */
 final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
+  /** With fewer batches in flight, too few records would share a frame to justify their delay. */
+  private static final int MIN_PACED_BATCH_COUNT = 16;
+
   private final List<@Nullable PendingBatch> batchesBySlot = new ArrayList<>();
   private final Set<RangeWriter> blockedRanges = new LinkedHashSet<>();
   private final Map<TopicId, TopicRoutes> routesByTopicId;
+  private final Environment environment;
+  private FramePacer pacer = new FramePacer();
+  private @Nullable Cancellable pacingTimer;
+  private long frameNanos;
   private int[] freeSlots = new int[4];
   private int freeSlotCount;
 
   AppendLink(ClientContext context, Endpoint endpoint, Map<TopicId, TopicRoutes> routesByTopicId) {
     super(context, endpoint);
     this.routesByTopicId = routesByTopicId;
+    environment = context.getEnvironment();
   }
 
-  /** Returns whether a batch can be sent. If not, {@code writer} is resumed when one can. */
-  boolean checkCapacity(RangeWriter writer) {
-    if (!isWritable() || batchesBySlot.size() - freeSlotCount == AppendFrames.MAX_SLOT_COUNT) {
-      blockedRanges.add(writer);
+  /** Returns whether {@code batch} can be sent. If not, its writer is resumed when it can. */
+  boolean checkCapacity(PendingBatch batch) {
+    if (!isWritable()
+        || batchesBySlot.size() - freeSlotCount == AppendFrames.MAX_SLOT_COUNT
+        // A batch that can get no further record gains nothing by waiting.
+        || (batch.next == null && !hasOpenFrame() && !checkPace())) {
+      blockedRanges.add(batch.writer);
       return false;
     }
     return true;
@@ -46,6 +59,11 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
 
   /** Returns the frame to which the caller must write {@code batch}. */
   ByteBuf beginAppend(PendingBatch batch, RangeRoute route) {
+    if (!hasOpenFrame()) {
+      frameNanos = getNanoTime();
+      pacer.recordFrame(frameNanos);
+    }
+    batch.sendNanos = frameNanos;
     int slot = batchesBySlot.size();
     if (freeSlotCount == 0) {
       batchesBySlot.add(batch);
@@ -60,6 +78,7 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   @Override
   public void onCommitted(int slot, long baseOffset, @Nullable Route route) {
     PendingBatch batch = releaseSlot(slot);
+    pacer.recordReply(batch.sendNanos, getNanoTime());
     batch.writer.handleCommit(batch, baseOffset, route);
   }
 
@@ -89,7 +108,7 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   @Override
   protected void onMessage(ByteBuf payload) {
     AppendFrames.readReplies(payload, this);
-    if (isWritable()) {
+    if (isWritable() && getPacingDelayNanos() == 0) {
       resumeBlockedRanges();
     }
   }
@@ -106,10 +125,34 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
         onFailed(slot, cause);
       }
     }
+    pacer = new FramePacer();
     resumeBlockedRanges();
   }
 
+  /** Returns whether a frame may start. If not, the blocked ranges are resumed when it may. */
+  private boolean checkPace() {
+    long delayNanos = getPacingDelayNanos();
+    if (delayNanos > 0 && pacingTimer == null) {
+      pacingTimer = environment.eventLoop().schedule(delayNanos, this::resumeBlockedRanges);
+    }
+    return delayNanos == 0;
+  }
+
+  private long getPacingDelayNanos() {
+    return batchesBySlot.size() - freeSlotCount < MIN_PACED_BATCH_COUNT
+        ? 0
+        : pacer.getDelayNanos(getNanoTime());
+  }
+
+  private long getNanoTime() {
+    return environment.clock().getNanoTime();
+  }
+
   private void resumeBlockedRanges() {
+    if (pacingTimer != null) {
+      pacingTimer.cancel();
+      pacingTimer = null;
+    }
     if (!blockedRanges.isEmpty()) {
       blockedRanges.forEach(RangeWriter::resumeSending);
       blockedRanges.clear();

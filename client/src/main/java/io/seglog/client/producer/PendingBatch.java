@@ -24,9 +24,10 @@ final class PendingBatch {
   /** Whether an attempt awaits its reply. */
   boolean inFlight;
 
-  /** Whether the last attempt was the first of its frame. Only then is {@code sendNanos} set. */
+  /** Whether the last attempt was the first of its frame. */
   boolean startsFrame;
 
+  /** When the frame of the last attempt started. */
   long sendNanos;
 
   /** Whether an attempt ended with an unknown outcome. The batch must then keep its sequence. */

@@ -197,7 +197,7 @@ final class RangeWriter extends BatchQueue {
 
   private boolean trySend(PendingBatch batch, AppendLink target) {
     // A batch that has to wait stays open, so backpressure makes batches larger.
-    if (!target.checkCapacity(this)) {
+    if (!target.checkCapacity(batch)) {
       return false;
     }
     if (batch.baseSequence == PendingBatch.NO_SEQUENCE) {

@@ -69,7 +69,6 @@ final class SendScheduler {
     inFlightBatchCount++;
     batch.startsFrame = !link.hasOpenFrame();
     if (batch.startsFrame) {
-      batch.sendNanos = clock.getNanoTime();
       roundFrameCount++;
     }
   }

@@ -30,6 +30,7 @@ public final class NativeDataService {
   private final RangeLeaders leaders;
   private final RangeReader reader;
   private final ListenerCounters counters;
+  private final AppendThrottle throttle;
   private final SubscriptionBudget subscriptionBudget;
   private final Set<RpcChannel> producerChannels = new LinkedHashSet<>();
 
@@ -49,6 +50,7 @@ public final class NativeDataService {
                     ROUNDS_PER_PUSH_INTERVAL
                         * context.settings().getValue(ReplicationSettings.ROUND_LIMIT))));
     counters = new ListenerCounters(context.rpc());
+    throttle = new AppendThrottle(context.environment());
     subscriptionBudget =
         new SubscriptionBudget(
             Math.ceilDiv(
@@ -86,7 +88,7 @@ public final class NativeDataService {
   private AppendSession createAppendSession(RpcChannel channel) {
     producerChannels.add(channel);
     channel.addCloseListener(_ -> producerChannels.remove(channel));
-    return new AppendSession(context, channel, leaders, counters);
+    return new AppendSession(context, channel, leaders, counters, throttle);
   }
 
   private SubscriptionSession createSubscriptionSession(RpcChannel channel) {
