@@ -692,6 +692,8 @@ class ShardOutageClientsTest {
     assertStableBeyondRebalanceTimeout(member);
     assertThat(newMember.sendHeartbeat()).isEqualTo(Errors.NONE);
     restartShard();
+    // A restarted broker may have taken the group.
+    List.of(member, newMember).forEach(each -> each.reconnect("librdkafka"));
     assertThat(member.commitOffset(AFFECTED_TOPIC, 1)).isEqualTo(Errors.NONE);
     assertThat(newMember.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
