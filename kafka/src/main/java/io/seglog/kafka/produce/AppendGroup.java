@@ -9,6 +9,7 @@ import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.kafka.connection.ClientProfile;
 import io.seglog.kafka.connection.KafkaCall;
 import io.seglog.kafka.connection.KafkaConnection;
+import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardedAppend;
 import io.seglog.protocol.message.Route;
@@ -177,6 +178,11 @@ final class AppendGroup implements KafkaAppendListener {
   @Override
   public void onAppendFailed(int tag, Failure failure) {
     PartitionAppend append = appends.get(tag);
+    ByteBuf retainedBatch = append.getRetainedBatch();
+    if (retainedBatch != null && failure.getCode() == ErrorCode.UNKNOWN_TOPIC) {
+      onTopicDeleted(tag, failure, retainedBatch);
+      return;
+    }
     BatchSequence sequence = append.getSequence();
     if (failure.hasRoute() && sequence != null && profile.handlesAllRetries()) {
       RedirectedBatches.announceRedirect(

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.seglog.kafka.cluster.RangeServices;
 import io.seglog.kafka.cluster.TopicSelector;
 import io.seglog.protocol.BatchView;
@@ -37,6 +39,10 @@ final class PartitionAppend {
   private final int sizeBytes;
   private ByteBuf batch;
   private boolean copied;
+
+  /** An unpooled copy of a batch that is submitted with an id which may already be deleted. */
+  private @Nullable ByteBuf retainedBatch;
+
   private @Nullable RangeId rangeId;
   private @Nullable BatchSequence sequence;
   private @Nullable SequenceTracker tracker;
@@ -259,14 +265,15 @@ final class PartitionAppend {
   }
 
   /** Returns the append to the state before its submission, if its name may have a newer id. */
-  void handleDeletedTopic(Failure cause, ByteBuf retainedBatch) {
+  void handleDeletedTopic(Failure cause, ByteBuf unpooledBatch) {
     SubmittedAppends current = submission;
     if (current == null || topic.hasId() || produce.getRemainingRetryNanos() <= 0) {
       reportFailure(cause);
       return;
     }
     submission = null;
-    batch = retainedBatch;
+    batch = unpooledBatch;
+    retainedBatch = null;
     copied = false;
     rangeId = null;
     sequence = null;
@@ -299,6 +306,15 @@ final class PartitionAppend {
       copied = true;
       batch = allocator.buffer(batch.readableBytes()).writeBytes(batch);
     }
+  }
+
+  /** Keeps the batch for {@link #handleDeletedTopic}, although this broker does not retry it. */
+  void retainBatch() {
+    retainedBatch = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(batch));
+  }
+
+  @Nullable ByteBuf getRetainedBatch() {
+    return retainedBatch;
   }
 
   void releaseBatch() {

@@ -5,7 +5,8 @@ import java.util.function.Consumer;
 
 /**
  * Counts the appends that one connection has in flight to one topic id, and that this broker
- * retries. If the id is deleted they move to the name's new id, which no later batch may use first.
+ * retries or has retained. If the id is deleted they move to the name's new id, which no later
+ * batch may use first.
  */
 final class SubmittedAppends {
   private final TopicId topicId;
