@@ -8,12 +8,12 @@ import java.util.concurrent.TimeUnit;
  */
 final class ShardLatency {
   /** A shard that stays slow for this long gets its rolls anyway. */
-  private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long MAX_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /** Slow operations that are further apart belong to separate episodes. */
-  private static final long MAX_SAMPLE_GAP_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long MAX_SAMPLE_GAP_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   /** The median duration of one kind of operation at all shards. */
   static final class Baseline {

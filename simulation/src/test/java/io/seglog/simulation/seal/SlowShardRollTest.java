@@ -44,7 +44,7 @@ class SlowShardRollTest {
     setVoterDelay(NETWORK_DELAY);
     startDrain();
 
-    measureMaxLatency(Duration.ofSeconds(20));
+    fixture.runSeconds(40);
 
     assertThat(fixture.listActiveReplicas()).doesNotContain(rangeLeader);
     assertThat(fixture.appendFailures).isEmpty();
