@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 public class BrokerLink {
   protected static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int PING_AFTER_TICKS = 2;
+  private static final int OVERDUE_PING_TICKS = 4;
+  private static final int PATH_DELAY_FACTOR = 2;
   private static final int UNDELAYED_PING_COUNT = 4;
   private static final int MAX_PING_DELAY_TICKS = 20;
   private static final int MIN_SILENCE_LIMIT_TICKS = 6;
@@ -262,6 +264,12 @@ public class BrokerLink {
     if (channel != null) {
       return false;
     }
+    callPing(answerTask);
+    return true;
+  }
+
+  /** Runs {@code answerTask} if a ping is answered. */
+  final void callPing(Runnable answerTask) {
     call(
         ClientMethods.PING,
         Empty.getDefaultInstance(),
@@ -271,7 +279,6 @@ public class BrokerLink {
             answerTask.run();
           }
         });
-    return true;
   }
 
   /** Sets whether the connection closes soon after its last call, instead of minutes later. */
@@ -402,6 +409,9 @@ public class BrokerLink {
     if (pingDeferred) {
       sendPingUnlessSubstitute(openChannel);
     }
+    if (silentTicks >= OVERDUE_PING_TICKS && outage == null && !pingDeferred) {
+      context.getPathDelay().recordSilence(endpoint.address());
+    }
     if (silentTicks < MIN_SILENCE_LIMIT_TICKS) {
       return;
     }
@@ -495,7 +505,10 @@ public class BrokerLink {
       minLimitTicks = FAILOVER_CONNECT_LIMIT_TICKS;
     }
     // Under congestion all links are slow, and replacing their connections would sustain it.
-    double congestionTicks = context.getFalseTimeouts().getCount() / FALSE_TIMEOUTS_PER_TICK;
+    long pathDelayNanos = probing ? 0 : context.getPathDelay().getDelayNanos();
+    double congestionTicks =
+        context.getFalseTimeouts().getCount() / FALSE_TIMEOUTS_PER_TICK
+            + (double) (PATH_DELAY_FACTOR * pathDelayNanos) / TICK_NANOS;
     int slowTicks = probing ? 0 : getControlLink().getSlowLimitTicks();
     return Math.max(Math.max(silenceLimitTicks, slowTicks), minLimitTicks)
         + (int) Math.min(MAX_CONGESTION_TICKS, congestionTicks);

@@ -24,6 +24,7 @@ public final class ClientContext implements AutoCloseable {
   private final ControlClient controlClient;
   private final DecayingCounter falseTimeouts;
   private final DecayingCounter timeouts;
+  private final PathDelayMonitor pathDelay;
   private boolean closed;
 
   /** Creates a context. Call this, like every other method, on the loop of {@code environment}. */
@@ -48,6 +49,7 @@ public final class ClientContext implements AutoCloseable {
     controlClient =
         new ControlClient(
             environment, brokers, callLinks, config.datacenter(), this::hasRecentTimeout);
+    pathDelay = new PathDelayMonitor(environment.clock(), controlClient);
     rpc.registerMessage(
         MessageType.BROKER_INFO,
         (_, payload) -> brokers.addBroker(Frames.readMessage(payload, BrokerInfo.parser())));
@@ -108,6 +110,10 @@ public final class ClientContext implements AutoCloseable {
   /** Counts the links that failed for silence although their broker was only slow. */
   DecayingCounter getFalseTimeouts() {
     return falseTimeouts;
+  }
+
+  PathDelayMonitor getPathDelay() {
+    return pathDelay;
   }
 
   RpcChannel openChannel(Endpoint endpoint) {

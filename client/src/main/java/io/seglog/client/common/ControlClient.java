@@ -19,6 +19,7 @@ import io.seglog.runtime.Environment;
 import io.seglog.runtime.limits.Backoff;
 import io.seglog.runtime.rpc.Endpoint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -155,6 +156,26 @@ public final class ControlClient {
                               && broker.getSuspectedMillis() < minSuspectedMillis))) {
             callback.run();
           }
+        });
+  }
+
+  /**
+   * Pings up to {@code count} brokers, and runs {@code answerTask} for each answer. Those at {@code
+   * silentAddresses} are the last choice.
+   */
+  void pingRandomBrokers(int count, Set<Address> silentAddresses, Runnable answerTask) {
+    List<Address> addresses = brokers.getAddresses();
+    environment
+        .random()
+        .ints(MAX_CANDIDATE_COUNT, 0, addresses.size())
+        .distinct()
+        .boxed()
+        .filter(index -> getLink(index).getOutage() == null)
+        .sorted(Comparator.comparing(index -> silentAddresses.contains(addresses.get(index))))
+        .limit(count)
+        .forEach(index -> {
+          getLink(index).setTemporary(index != preferredIndex);
+          getLink(index).callPing(answerTask);
         });
   }
 
