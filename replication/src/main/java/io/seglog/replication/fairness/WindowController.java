@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class WindowController {
   static final long MIN_WINDOW_COST = 48 << 10;
 
+  /** One probe of a nearly idle pipeline says little about a much larger window. */
+  private static final long MAX_FIRST_WINDOW_COST = 6 * MIN_WINDOW_COST;
+
   private static final long ADDED_COST = 8 << 10;
   private static final double MIN_FACTOR = 0.5;
   private static final double MAX_FACTOR = 2;
@@ -192,7 +195,8 @@ final class WindowController {
     if (isFirstProbe) {
       // The latency grows at most in proportion to the window.
       long cost = MIN_WINDOW_COST * getTargetNanos() / probe.latencyNanos();
-      windowCost = Math.clamp(cost, MIN_WINDOW_COST, maxWindowCost);
+      windowCost =
+          Math.clamp(cost, MIN_WINDOW_COST, Math.min(MAX_FIRST_WINDOW_COST, maxWindowCost));
     }
     long probeMillis = NANOSECONDS.toMillis(2 * computeIntervalNanos(probe.latencyNanos()));
     periodMillis = MIN_PROBE_PERIOD_MILLIS;
