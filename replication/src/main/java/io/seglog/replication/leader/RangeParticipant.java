@@ -323,8 +323,13 @@ final class RangeParticipant {
     }
     long number = begun.getValue().number();
     boolean isTaken = tryAppendVersion1(segment, batch, begun.getValue(), options, listener, tag);
-    // Only a read can tell that the transaction has not ended before the next batch.
-    begunNumbers.removeEntry(producerId);
+    OpenTransaction open = findOpenTransaction(batch, number);
+    if (open != null && open.getTransaction().getNumber() == number) {
+      open.setSentProducerId(producerId);
+    } else {
+      // The range gets no notice of the end of a transaction that has not written it.
+      begunNumbers.removeEndedEntry(producerId, number);
+    }
     return isTaken;
   }
 
