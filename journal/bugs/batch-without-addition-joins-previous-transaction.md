@@ -10,7 +10,10 @@
 
 **Fix:** [Opening a range now needs a read](review-committed-transaction-admits-late-batch.md), which closes the window of 1 s in ranges that the previous transaction had only added.
 
-**Not built:** A read before every version 1 batch would close the rest. One read per transaction already cost 30 to 70% of the rate of small transactions, and this would put every batch of every librdkafka and Java 3 producer through the control loops of three shards.
-Answering EndTxn only after all ranges have its notice needs their addresses in the register, and lets an unavailable range block the commit's response.
+**Failed attempt:** A check of the id before every version 1 batch closes the rest (the commit "Try a check of the id before every version 1 batch", which the next one removes). Only batches within 200 ms of an addition find the coordinator's [lease](../transaction-read-leases.md), and the others read three shards.
+Transactions of 20 flushes to 4 partitions, from 32 Java 3.9.1 producers on a busy host, fell from 99, 69 and 70 per second to 56, 46 and 44, and took 1.7 to 2 times the brokers' CPU. One producer fell from 15, 21 and 18 to 17, 12 and 10.
+Every correct client would pay that, on the shards that also serve all topics, so it was rejected.
+
+**Not built:** Answering EndTxn only after all ranges have its notice needs their addresses in the register, and lets an unavailable range block the commit's response.
 
 **Test:** `LateBatchTest.refusesBatchWithoutAdditionBeforeMarkerOfPreviousTransaction` is expected to fail.

@@ -24,6 +24,6 @@ The read is expensive: a transaction over 4 partitions adds up to 12 shard reads
 | 32 producers, after 52 s (one run) | 1,052 | 739 |
 | 1 producer, after 71 s (the same run) | 134 | 170 |
 
-No idle host has measured it. Not tried: sharing a read among a broker's data loops, or at the coordinator, and asking only two acceptors first.
+No idle host has measured it. The coordinator's [read lease](../transaction-read-leases.md) now replaces most of these reads.
 
 **Tests:** `LateBatchTest.refusesVersion2BatchOfCommittedTransactionInRangeThatItHasNotWritten`, `refusesBatchOfFencedProducerInRangeThatItsSuccessorHasNotWritten` and `refusesBatchRightAfterTransactionThatAddedRangeWithoutWritingIt`.

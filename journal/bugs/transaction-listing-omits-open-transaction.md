@@ -24,4 +24,7 @@ A client can get duplicates for 15 s after the lowest broker's return.
 
 **Remains:** As on Kafka, a client whose Metadata lacks a broker that the others have seen live for 15 s gets an incomplete result.
 
+**On real brokers:** Java's admin client listed six open transactions in a loop across two kills and restarts: 925 exact results, 323 with duplicates, 6 failures, and no omission. The earlier code omitted none in that run either, so only the simulator shows the bug.
+Ten seeds of the new test found that a restarted broker's answer to the ping passed for its predecessor's. The answer now has the incarnation.
+
 **Tests:** `OpenTransactionTest.listsOpenTransactionOrFailsRightAfterRestartOfItsLeader`, `listsOpenTransactionOrFailsWhileItsRangeChangesLeaders` and `everyBrokerDescribesPartitionsRightAfterRestartOfCoordinator`.
