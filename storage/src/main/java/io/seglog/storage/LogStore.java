@@ -328,11 +328,12 @@ final class LogStore implements SegmentStore, SharedLog.Listener {
             || checkpointer.requestCheckpointForHeap())) {
       log.completeFile();
     }
-    cleaningPolicy.handleTick(log.takeAppendedBytes(), reads.isBusy());
+    long appendedBytes = log.takeAppendedBytes();
+    cleaningPolicy.handleTick(appendedBytes, reads.isBusy());
     extender.handleTick();
     usageCounter.startRound();
     holePuncher.startNextFile();
-    cleaner.startPass();
+    cleaner.handleTick(appendedBytes);
   }
 
   private void markDamaged(Replica replica) {

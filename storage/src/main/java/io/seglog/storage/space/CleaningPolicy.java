@@ -38,7 +38,6 @@ public final class CleaningPolicy {
   private static final int SPARSE_PACK_DIVISOR = 32;
   private static final double BACKGROUND_GARBAGE_RATIO = 0.5;
   static final double HIGH_GARBAGE_RATIO = 0.75;
-  private static final long MIN_SORTED_BYTES_PER_TICK = (32 << 20) / StoreLimits.TICKS_PER_SECOND;
   private static final int SMALL_PACKS_PER_FILE = 8;
 
   // From these mean sizes on, sorting is not urgent, and waits for spare bandwidth.
@@ -52,7 +51,6 @@ public final class CleaningPolicy {
   private final DiskSpace space;
   private final FileCursor cursor;
   private long backgroundCreditBytes;
-  private long averageBytesPerTick;
 
   private final class Selection {
     final Predicate<DataFile> filter;
@@ -108,7 +106,6 @@ public final class CleaningPolicy {
 
   /** {@code appendedBytes} is the payload that the log took since the previous tick. */
   public void handleTick(long appendedBytes, boolean readsAreBusy) {
-    averageBytesPerTick = (averageBytesPerTick + appendedBytes) / 2;
     long allowanceBytes = (readsAreBusy ? -1 : 1) * limits.backgroundBytesPerTick() - appendedBytes;
     backgroundCreditBytes =
         Math.clamp(
@@ -133,18 +130,6 @@ public final class CleaningPolicy {
     }
     cursor.finishVisit(!sources.isEmpty());
     return sources;
-  }
-
-  /**
-   * Returns the minimum time between the steps of a pass that only sorts. It spreads the pass over
-   * half of the time until the next one, so that few commits meet a write of the cleaner.
-   */
-  long getSortStepIntervalNanos() {
-    return averageBytesPerTick == 0 || space.isGarbageUrgent()
-        ? 0
-        : StoreLimits.TICK_NANOS
-            * ExtentWriter.FRAME_BYTES
-            / Math.max(2 * averageBytesPerTick, MIN_SORTED_BYTES_PER_TICK);
   }
 
   /** Returns whether {@code file} is a log file whose batches are all in the tail cache. */

@@ -77,6 +77,11 @@ final class PackWriter {
     extentWriter = new ExtentWriter(source, extents, context.metrics());
   }
 
+  /** Returns about how many bytes of batches the pack file still lacks. Called between steps. */
+  long estimateRemainingBytes() {
+    return sources.stream().mapToLong(file -> file.usage.sizeBytes()).sum() - packFile.sizeBytes;
+  }
+
   /** Returns the segments with unreadable chunks in {@code source}, which the pack file omits. */
   Set<Long> getDamagedSegmentNumbers(DataFile source) {
     return loader == null ? Set.of() : loader.damagedSegmentsByFile.getOrDefault(source, Set.of());
