@@ -40,8 +40,6 @@ final class SortPacer {
   /** From this duration of commits on, a pass idles even if it then falls behind. */
   private static final long OVERLOADED_COMMIT_NANOS = 10_000_000;
 
-  private static final long SLOW_COMMIT_NANOS = 3_000_000;
-  private static final long YIELDING_BYTES_PER_TICK = (8 << 20) / StoreLimits.TICKS_PER_SECOND;
   private static final int IDLE_FACTOR = 1;
 
   private final StoreContext context;
@@ -86,9 +84,7 @@ final class SortPacer {
     recordStep(context.getNanoTime() - startNanos);
     long bytesPerTick = scaleAppendRate(isCached ? CACHED_RATE_FACTOR : UNCACHED_RATE_FACTOR);
     int stepBytes = isCached && isPaced() ? computeStepBytes(writer, bytesPerTick) : maxStepBytes;
-    boolean yields = isCached && log.getRecentCommitNanos() > SLOW_COMMIT_NANOS && hasSlack(writer);
-    long intervalNanos =
-        StoreLimits.TICK_NANOS * stepBytes / (yields ? YIELDING_BYTES_PER_TICK : bytesPerTick);
+    long intervalNanos = StoreLimits.TICK_NANOS * stepBytes / bytesPerTick;
     Runnable awaitInterval =
         () -> awaitInterval(startNanos, intervalNanos, () -> callback.accept(stepBytes));
     if (isCached && log.getRecentCommitNanos() < OVERLOADED_COMMIT_NANOS) {
