@@ -17,6 +17,13 @@ import java.util.function.Consumer;
  */
 final class BatchScheduler<T> {
   private static final int MAX_RUNNING_BATCH_COUNT = 3;
+
+  /**
+   * A busier loop runs one batch at a time. Each batch costs a message to and from every voter, and
+   * further ones would only lengthen the queue in which those messages wait.
+   */
+  private static final double MAX_PIPELINING_BUSY_SHARE = 0.75;
+
   private static final int MAX_BATCH_BYTES = 256 << 10;
 
   /** Starts a batch, and runs {@code onDone} when it has finished. */
@@ -32,6 +39,7 @@ final class BatchScheduler<T> {
   }
 
   private final Map<OperationClass, ClassQueue<T>> queues = new EnumMap<>(OperationClass.class);
+  private final EventLoop eventLoop;
   private final BatchRunner<T> runner;
   private final Consumer<T> rejecter;
   private final CoalescedTask startTask;
@@ -41,6 +49,7 @@ final class BatchScheduler<T> {
 
   /** {@code rejecter} receives the items that never run because the scheduler is closed. */
   BatchScheduler(EventLoop eventLoop, BatchRunner<T> runner, Consumer<T> rejecter) {
+    this.eventLoop = eventLoop;
     this.runner = runner;
     this.rejecter = rejecter;
     startTask = new CoalescedTask(eventLoop, this::startBatches);
@@ -74,7 +83,11 @@ final class BatchScheduler<T> {
   }
 
   private void startBatches() {
-    while (entryCount > 0 && runningBatchCount < MAX_RUNNING_BATCH_COUNT) {
+    int maxRunningCount =
+        eventLoop.getLoad().getBusyShare() > MAX_PIPELINING_BUSY_SHARE
+            ? 1
+            : MAX_RUNNING_BATCH_COUNT;
+    while (entryCount > 0 && runningBatchCount < maxRunningCount) {
       runningBatchCount++;
       runner.runBatch(
           takeBatch(),

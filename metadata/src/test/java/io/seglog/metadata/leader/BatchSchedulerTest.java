@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.metadata.operation.OperationClass;
 import io.seglog.metadata.operation.OperationValidator;
+import io.seglog.runtime.EventLoop;
+import io.seglog.runtime.simulated.SimulatedMachine;
 import io.seglog.runtime.simulated.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +52,27 @@ class BatchSchedulerTest {
     assertThat(batches).hasSize(3);
     assertThat(rejectedItems).hasSize(20_000 - batches.stream().mapToInt(List::size).sum());
     assertThat(scheduler.getQueuedBytes(OperationClass.SEAL)).isZero();
+  }
+
+  @Test
+  void runsOneBatchAtATimeOnSaturatedLoop() {
+    SimulatedMachine machine = simulator.addMachine("busy");
+    machine.getCpu().setCoreCount(0.01);
+    EventLoop eventLoop = machine.startProcess().createEnvironment("loop").eventLoop();
+    for (int count = 0; count < 100; count++) {
+      eventLoop.scheduleRepeating(Duration.ofMillis(1).toNanos(), () -> {});
+    }
+    simulator.runFor(Duration.ofSeconds(1));
+    var startedBatches = new ArrayList<List<Integer>>();
+    var busyScheduler =
+        new BatchScheduler<Integer>(eventLoop, (items, _) -> startedBatches.add(items), _ -> {});
+
+    for (int item = 0; item < 3; item++) {
+      busyScheduler.addItem(OperationClass.SEAL, item, 1000);
+      simulator.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(startedBatches).containsExactly(List.of(0));
   }
 
   @Test
