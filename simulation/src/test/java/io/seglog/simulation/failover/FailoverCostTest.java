@@ -68,10 +68,12 @@ class FailoverCostTest {
     fixture.runSeconds(547);
     cluster.setSendInterval(LoadedCluster.FULL_LOAD_INTERVAL);
     fixture.runSeconds(3);
+    long voterChangeCount = fixture.sumCounter("raft_configuration_changes");
     fixture.simulator.getNetwork().healPartitions();
     fixture.runSeconds(SETTLING_SECONDS);
 
     assertStallsWithinLimits();
+    assertThat(fixture.sumCounter("raft_configuration_changes")).isEqualTo(voterChangeCount);
     List<Integer> returnedIds = datacenter.stream().map(SimulatedBroker::getId).toList();
     cluster.visitRoutes((range, route) -> {
       assertThat(route.getFollowerIdsList()).containsAnyElementsOf(returnedIds);

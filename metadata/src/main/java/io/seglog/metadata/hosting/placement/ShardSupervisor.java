@@ -33,6 +33,15 @@ public final class ShardSupervisor {
   /** The number of times, up to twice that delay, at which the shards start such replacements. */
   private static final int STAGGER_COUNT = 16;
 
+  /** Shortens the replacement delay to the time that a returning voter may need to reconnect. */
+  private static final int RETENTION_DELAY_DIVISOR = 6;
+
+  /**
+   * A silent voter that was needed for the spread. Gossip reports the return of its neighbors
+   * before it answers, and every shard would then replace its voter there at once.
+   */
+  private record Retention(MemberId voter, long endTick) {}
+
   private final Membership membership;
   private final ShardMap shardMap;
 
@@ -46,8 +55,10 @@ public final class ShardSupervisor {
   /** The process of each broker that is suspected, and has been silent as a voter. */
   private final Map<Integer, BrokerIdentity> silentProcessesByBroker = new LinkedHashMap<>();
 
+  private final Map<Integer, Retention> retentionsByShard = new LinkedHashMap<>();
+
   private long nextRebalanceTick;
-  private long transferPauseEndTick;
+  private long rebalancePauseEndTick;
 
   public ShardSupervisor(
       Membership membership,
@@ -66,6 +77,7 @@ public final class ShardSupervisor {
   /** Proposes at most one change for each of {@code shards}. */
   public void superviseShards(List<LedShard> shards, long tick) {
     exclusionEndTicks.values().removeIf(endTick -> endTick <= tick);
+    retentionsByShard.values().removeIf(retention -> retention.endTick() <= tick);
     detectReturns(shards, tick);
     List<LedShard> stableShards = new ArrayList<>();
     for (LedShard shard : shards) {
@@ -88,8 +100,8 @@ public final class ShardSupervisor {
       // Jitter lets each broker see the moves of the others before it makes its own.
       nextRebalanceTick = tick + rebalanceIntervalTicks + random.nextLong(rebalanceIntervalTicks);
       Collections.shuffle(stableShards, random);
-      if (!spreadVoters(stableShards)) {
-        rebalanceOneShard(stableShards, /* allowsTransfer= */ tick >= transferPauseEndTick);
+      if (!spreadVoters(stableShards) && tick >= rebalancePauseEndTick) {
+        rebalanceOneShard(stableShards);
       }
     }
   }
@@ -129,8 +141,9 @@ public final class ShardSupervisor {
   }
 
   /**
-   * A return from an outage starts rolls and catch-up in every shard, and a transfer would stall
-   * the appends of the ranges that are rolling.
+   * A return from an outage starts rolls and catch-up in every shard. A transfer would stall the
+   * appends of the ranges that are rolling, and all leaders would copy a log to a new voter at
+   * once.
    */
   private void detectReturns(List<LedShard> shards, long tick) {
     for (BrokerIdentity process : List.copyOf(silentProcessesByBroker.values())) {
@@ -138,7 +151,7 @@ public final class ShardSupervisor {
       if (broker == null || broker.liveness() == Liveness.ALIVE) {
         silentProcessesByBroker.remove(process.getBrokerId());
         if (broker != null && broker.identity().equals(process)) {
-          transferPauseEndTick = tick + replacementDelayTicks;
+          rebalancePauseEndTick = tick + replacementDelayTicks;
         }
       }
     }
@@ -155,7 +168,7 @@ public final class ShardSupervisor {
     }
   }
 
-  private void rebalanceOneShard(List<LedShard> shards, boolean allowsTransfer) {
+  private void rebalanceOneShard(List<LedShard> shards) {
     var placement = new ShardPlacement(shardMap.listShards());
     int localLeaderCount = placement.getLeaderCount(getLocalBrokerId());
     for (LedShard shard : shards) {
@@ -163,7 +176,7 @@ public final class ShardSupervisor {
           findSuccessor(shard, placement)
               .filter(
                   voter -> placement.getLeaderCount(voter.getBrokerId()) + 1 < localLeaderCount);
-      if (allowsTransfer && successor.isPresent()) {
+      if (successor.isPresent()) {
         shard.leader().transferLeadership(successor.get());
         return;
       }
@@ -211,7 +224,14 @@ public final class ShardSupervisor {
     }
     if (!silentVoters.isEmpty()
         && shard.configuration().getVotersCount() >= ShardPlacement.MAX_VOTER_COUNT) {
-      findRetainedVoter(shard, leavingMembers, silentVoters).ifPresent(leavingMembers::remove);
+      long endTick = tick + replacementDelayTicks / RETENTION_DELAY_DIVISOR;
+      findRetainedVoter(shard, leavingMembers, silentVoters)
+          .ifPresent(
+              voter -> retentionsByShard.put(shard.shardId(), new Retention(voter, endTick)));
+      Retention retention = retentionsByShard.get(shard.shardId());
+      if (retention != null && silentVoters.contains(retention.voter())) {
+        leavingMembers.remove(retention.voter());
+      }
     }
     return leavingMembers;
   }
