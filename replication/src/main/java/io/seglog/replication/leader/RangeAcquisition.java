@@ -158,7 +158,14 @@ final class RangeAcquisition {
     boolean expired =
         context.getTick() >= deferralEndTick && !context.followers().isRecoveryScheduled(rangeId);
     if (deferred && (expired || !context.followers().isRecoveryExpected(rangeId))) {
-      readRange();
+      Route followedRoute = context.followers().findFollowedRoute(rangeId);
+      if (followedRoute == null) {
+        readRange();
+      } else {
+        // The leader was only slow. New requests get this route without the shard too.
+        deferred = false;
+        range.endLeadership(Routes.createRedirect(followedRoute));
+      }
     }
     return deferred;
   }
