@@ -9,6 +9,7 @@ import io.seglog.metadata.TestBroker;
 import io.seglog.metadata.operation.Operations;
 import io.seglog.protocol.Result;
 import io.seglog.protocol.message.BrokerInfo;
+import io.seglog.protocol.message.BrokerState;
 import io.seglog.protocol.message.OperationResult;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.simulated.SimulatedMachine;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,8 +62,12 @@ class RelayTest {
 
   @Test
   void keepsRelayWhileShardElectsLeader() {
-    var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
-    assertThat(findRelays(cluster)).doesNotContain(cluster.getShardLeader());
+    MetadataCluster cluster =
+        LongStream.rangeClosed(1, 20)
+            .mapToObj(seed -> new MetadataCluster(seed, 12, 1, SETTINGS))
+            .filter(each -> !findRelays(each).contains(each.getShardLeader()))
+            .findFirst()
+            .orElseThrow();
     cluster.getShardLeader().machine.getProcess().setPaused(true);
 
     assertCreatesSucceed(cluster, cluster.listRunningBrokers(), Duration.ofMillis(1500));
@@ -102,12 +108,55 @@ class RelayTest {
     assertThat(cluster.sumMetric("router_relay_failures")).isPositive();
   }
 
+  @Test
+  void leavesDrainingRelayAlthoughRequestsNeverPause() {
+    var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
+    TestBroker relay = findRelays(cluster).getFirst();
+    for (TestBroker broker : cluster.brokers) {
+      for (int index = 0; index < 8; index++) {
+        repeatLookup(broker, "topic" + index);
+        cluster.simulator.runFor(Duration.ofNanos(170_000));
+      }
+    }
+    relay
+        .environment
+        .eventLoop()
+        .execute(() -> relay.membership.setLocalState(BrokerState.DRAINING));
+    cluster.runForSeconds(2);
+    long relayedCount = countRelayedOperations(relay);
+
+    cluster.runForSeconds(1);
+
+    assertThat(countRelayedOperations(relay)).isEqualTo(relayedCount);
+  }
+
+  @Test
+  void avoidsRelayThatHasJustStarted() {
+    var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
+    cluster.runForSeconds(60);
+    int relayId = findRelays(cluster).getFirst().getBrokerId();
+    cluster.restartBroker(cluster.brokers.get(relayId));
+    cluster.runForSeconds(10);
+    assertThat(findRelays(cluster)).doesNotContain(cluster.brokers.get(relayId));
+
+    cluster.runForSeconds(60);
+
+    assertThat(findRelays(cluster)).contains(cluster.brokers.get(relayId));
+  }
+
+  private static void repeatLookup(TestBroker broker, String topicName) {
+    broker.router.submitOperation(
+        Operations.createLookup(topicName), TIMEOUT_NANOS, _ -> repeatLookup(broker, topicName));
+  }
+
+  private static long countRelayedOperations(TestBroker broker) {
+    return broker.environment.metrics().getValue("router_relayed_operations");
+  }
+
   private static List<TestBroker> findRelays(MetadataCluster cluster) {
     cluster.brokers.forEach(
         broker -> cluster.executeOperation(broker, Operations.createLookup("absent")));
-    return cluster.brokers.stream()
-        .filter(broker -> broker.environment.metrics().getValue("router_relayed_operations") > 0)
-        .toList();
+    return cluster.brokers.stream().filter(broker -> countRelayedOperations(broker) > 0).toList();
   }
 
   private void assertCreatesSucceed(
