@@ -51,7 +51,8 @@ public final class BrokerConfig {
   private static final int CORES_PER_DATA_LOOP = 4;
 
   private static final int MAX_DEFAULT_DATA_LOOP_COUNT = 16;
-  static final long MIN_WARM_UP_HEAP_BYTES = 512L << 20;
+  /** The serial collector reports a heap of 512 MiB without one of its survivor spaces. */
+  static final long MIN_WARM_UP_HEAP_BYTES = 480L << 20;
 
   private BrokerConfig() {}
 
@@ -133,15 +134,11 @@ public final class BrokerConfig {
     return coreCount > 0 ? coreCount : Runtime.getRuntime().availableProcessors();
   }
 
-  /** The warm-up's temporary listeners have no authentication, so security disables it. */
   static boolean isWarmUpEnabled(Settings settings, long maxHeapBytes) {
-    if (!settings.getValue(SecuritySettings.DIRECTORY).isEmpty()) {
-      return false;
-    }
     if (settings.valuesByKey().containsKey(BrokerSettings.WARM_UP.key())) {
       return settings.getValue(BrokerSettings.WARM_UP);
     }
-    return getCoreCount(settings) > 1 && maxHeapBytes >= MIN_WARM_UP_HEAP_BYTES;
+    return maxHeapBytes >= MIN_WARM_UP_HEAP_BYTES;
   }
 
   /** A frame costs the same on any broker, so one with a single core can afford fewer. */

@@ -16,6 +16,7 @@ import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.PacketCounter;
 import io.seglog.runtime.system.SystemHost;
+import io.seglog.security.SecuritySettings;
 import io.seglog.server.http.HttpListener;
 import io.seglog.server.operations.GracefulShutdown;
 import io.seglog.server.warmup.WarmUp;
@@ -65,7 +66,8 @@ public final class BrokerMain {
         }
         loadCodecs();
         if (BrokerConfig.isWarmUpEnabled(settings, Runtime.getRuntime().maxMemory())) {
-          WarmUp.runWarmUp(disk.getPinnedPath(), WARM_UP_TIMEOUT);
+          boolean isSecured = !settings.getValue(SecuritySettings.DIRECTORY).isEmpty();
+          WarmUp.runWarmUp(disk.getPinnedPath(), isSecured, WARM_UP_TIMEOUT);
         }
         var startup = new CompletableFuture<Result<Broker>>();
         Broker.start(

@@ -113,8 +113,8 @@ public final class BrokerSettings {
           "warmup",
           true,
           "Whether the start includes a failover of a temporary cluster on the loopback interface,"
-              + " which shortens the first real one. Unless set, it is off with 1 core or a heap"
-              + " below 512 MiB. With security it is always off.");
+              + " which shortens the first real one and the first load. Unless set, it is off with"
+              + " a heap below 480 MiB.");
 
   public static final List<Setting<?>> REQUIRED = List.of(BROKER_ID, CLUSTER_ID, DATA_DIRECTORY);
   public static final List<Setting<?>> ALL =

@@ -1,25 +1,33 @@
 package io.seglog.server;
 
+import static java.util.function.UnaryOperator.identity;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seglog.client.SeglogClient;
+import io.seglog.client.common.ClientConfig;
 import io.seglog.protocol.message.StorageIdentity;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.system.FileSystemDisk;
+import io.seglog.server.warmup.EmbeddedCluster;
 import io.seglog.server.warmup.WarmUp;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WarmUpTest {
-  @Test
-  void deletesOnlyItsOwnFilesAndThoseOfAnInterruptedRun(@TempDir Path directory)
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deletesOnlyItsOwnFilesAndThoseOfAnInterruptedRun(boolean isSecured, @TempDir Path directory)
       throws IOException {
     Path brokerFile = Files.writeString(directory.resolve("identity"), "retained");
     Path foreignFile = Files.writeString(directory.resolve("warm-up"), "retained");
@@ -27,7 +35,7 @@ class WarmUpTest {
     Files.createDirectories(warmUpDirectory.resolve("broker0"));
     Files.writeString(warmUpDirectory.resolve("broker0/identity"), "torn");
 
-    assertThat(WarmUp.runWarmUp(directory, Duration.ofMinutes(2))).isTrue();
+    assertThat(WarmUp.runWarmUp(directory, isSecured, Duration.ofMinutes(2))).isTrue();
 
     assertThat(warmUpDirectory).doesNotExist();
     assertThat(brokerFile).hasContent("retained");
@@ -48,30 +56,36 @@ class WarmUpTest {
   void cleansUpAndRestoresLoggingAfterTimeout(@TempDir Path directory) {
     PrintStream log = System.err;
 
-    assertThat(WarmUp.runWarmUp(directory, Duration.ofMillis(1))).isFalse();
+    assertThat(WarmUp.runWarmUp(directory, /* isSecured= */ false, Duration.ofMillis(1))).isFalse();
 
     assertThat(System.err).isSameAs(log);
     assertThat(directory).isEmptyDirectory();
   }
 
   @Test
-  void opensNoUnauthenticatedListenerOnSecuredBroker() {
-    Settings settings =
-        BrokerConfig.validateSettings(Map.of("security.dir", "secrets", "warmup", "true"));
-
-    assertThat(BrokerConfig.isWarmUpEnabled(settings, 1L << 30)).isFalse();
+  void securedClusterRefusesOtherClients(@TempDir Path directory) throws IOException {
+    Duration timeout = EmbeddedCluster.DEFAULT_TIMEOUT;
+    try (var cluster = new EmbeddedCluster(directory, timeout, /* isSecured= */ true, identity());
+        SeglogClient client =
+            SeglogClient.connect(ClientConfig.of(cluster.getAddress(0).toString()))) {
+      assertThatThrownBy(() -> client.getAdmin().createTopic("events", 1, Map.of()).join())
+          .hasMessageContaining("requires TLS and credentials");
+      assertThat(Files.getPosixFilePermissions(directory.resolve("security")))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   @ParameterizedTest
   @CsvSource({
     "2, 512, rack, r0, true",
-    "1, 512, rack, r0, false",
-    "2, 511, rack, r0, false",
-    "2, 512, security.dir, secrets, false",
+    "1, 512, rack, r0, true",
+    "1, 505, rack, r0, true",
+    "2, 479, rack, r0, false",
+    "2, 512, security.dir, secrets, true",
     "2, 512, warmup, false, false",
     "1, 128, warmup, true, true"
   })
-  void derivesDefaultFromResourcesAndSecurity(
+  void derivesDefaultFromHeap(
       String coreCount, long heapMib, String key, String value, boolean expected) {
     Settings settings = BrokerConfig.validateSettings(Map.of("cores", coreCount, key, value));
 

@@ -188,6 +188,16 @@ class LauncherTest {
   }
 
   @Test
+  void lowersPriorityOfCompilersOnlyWithSeveralCores() {
+    assertThat(SIZING.createJvmOptions(OPTIONS, 6))
+        .filteredOn(option -> option.contains("ThreadPriorityPolicy"))
+        .endsWith("-XX:ThreadPriorityPolicy=1");
+    assertThat(SIZING.createJvmOptions(OPTIONS, 12))
+        .filteredOn(option -> option.contains("ThreadPriorityPolicy"))
+        .endsWith("-XX:ThreadPriorityPolicy=0");
+  }
+
+  @Test
   void lengthensRoundsWithBrokersPerCore() {
     assertThat(SIZING.createSmallNodeSettings(32)).doesNotContainKey("network.round.limit");
     assertThat(SIZING.createSmallNodeSettings(64))

@@ -2,12 +2,14 @@ package io.seglog.server.warmup;
 
 import io.seglog.client.SeglogClient;
 import io.seglog.client.common.ClientConfig;
+import io.seglog.client.common.ClientSecurity;
 import io.seglog.protocol.Result;
 import io.seglog.runtime.Address;
 import io.seglog.runtime.config.Settings;
 import io.seglog.runtime.memory.MemoryTree;
 import io.seglog.runtime.system.FileSystemDisk;
 import io.seglog.runtime.system.SystemHost;
+import io.seglog.security.SecuritySettings;
 import io.seglog.server.Broker;
 import io.seglog.server.BrokerConfig;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Three brokers in this JVM, with real sockets on the loopback interface and real files. */
 public final class EmbeddedCluster implements AutoCloseable {
@@ -32,6 +35,7 @@ public final class EmbeddedCluster implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
 
   private final Duration timeout;
+  private final @Nullable ClientSecurity clientSecurity;
   private final List<Address> addresses = new ArrayList<>();
   private final List<SystemHost> hosts = new ArrayList<>();
   private final List<FileSystemDisk> disks = new ArrayList<>();
@@ -41,13 +45,30 @@ public final class EmbeddedCluster implements AutoCloseable {
     this(directory, DEFAULT_TIMEOUT, UnaryOperator.identity());
   }
 
-  /** Starts and initializes the cluster. {@code timeout} limits each client operation. */
   public EmbeddedCluster(Path directory, Duration timeout, UnaryOperator<Settings> overrides)
       throws IOException {
+    this(directory, timeout, /* isSecured= */ false, overrides);
+  }
+
+  /**
+   * Starts and initializes the cluster. {@code timeout} limits each client operation. A secured
+   * cluster admits only the clients of {@link #createClient}.
+   */
+  public EmbeddedCluster(
+      Path directory, Duration timeout, boolean isSecured, UnaryOperator<Settings> overrides)
+      throws IOException {
     this.timeout = timeout;
+    Path securityDirectory = directory.resolve("security");
+    clientSecurity =
+        isSecured ? TemporaryCredentials.createSecurityDirectory(securityDirectory) : null;
+    String securityPath = isSecured ? securityDirectory.toString() : "";
     try {
       for (int brokerId = 0; brokerId < BROKER_COUNT; brokerId++) {
-        startBroker(brokerId, directory.resolve("broker" + brokerId), overrides);
+        startBroker(
+            brokerId,
+            directory.resolve("broker" + brokerId),
+            settings ->
+                overrides.apply(settings.withValue(SecuritySettings.DIRECTORY, securityPath)));
       }
       try (SeglogClient client = createClient()) {
         client.getAdmin().initializeCluster(SHARD_COUNT, BROKER_COUNT).join();
@@ -64,7 +85,9 @@ public final class EmbeddedCluster implements AutoCloseable {
 
   /** Creates a client whose only bootstrap address is that of broker 0. */
   public SeglogClient createClient() {
-    return SeglogClient.connect(ClientConfig.of(getAddress(0).toString()).withTimeout(timeout));
+    ClientConfig config = ClientConfig.of(getAddress(0).toString()).withTimeout(timeout);
+    return SeglogClient.connect(
+        clientSecurity == null ? config : config.withSecurity(clientSecurity));
   }
 
   /** Returns the sum of a metric over all brokers. */

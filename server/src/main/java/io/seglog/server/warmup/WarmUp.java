@@ -44,22 +44,25 @@ public final class WarmUp {
   private static final int VALUE_BYTES = 200;
 
   private final long startNanos = System.nanoTime();
+  private final boolean isSecured;
   private final Duration timeout;
 
   /** Unique, because a broker of another cluster may take over the port of the stopped one. */
   private final String clusterId = "warm-up-" + UUID.randomUUID();
 
-  private WarmUp(Duration timeout) {
+  private WarmUp(boolean isSecured, Duration timeout) {
+    this.isSecured = isSecured;
     this.timeout = timeout;
   }
 
   /**
    * Runs before the broker starts, because it suppresses logging. Returns whether it completed,
-   * which it does not if it exceeds {@code timeout}.
+   * which it does not if it exceeds {@code timeout}. With {@code isSecured}, it runs the TLS and
+   * authorization code too, and opens no unauthenticated listener.
    */
-  public static boolean runWarmUp(Path dataDirectory, Duration timeout) {
+  public static boolean runWarmUp(Path dataDirectory, boolean isSecured, Duration timeout) {
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
-    var warmUp = new WarmUp(timeout);
+    var warmUp = new WarmUp(isSecured, timeout);
     try (Closeable _ = () -> Directories.deleteRecursively(directory)) {
       warmUp.runWithoutLogging(directory);
       LOG.info("warm-up took {} ms", warmUp.getElapsedTime().toMillis());
@@ -88,7 +91,7 @@ public final class WarmUp {
     for (int attempt = 1; ; attempt++) {
       Directories.deleteRecursively(directory);
       try {
-        return new EmbeddedCluster(directory, timeout, this::overrideSettings);
+        return new EmbeddedCluster(directory, timeout, isSecured, this::overrideSettings);
       } catch (IOException e) {
         if (attempt == MAX_START_ATTEMPT_COUNT) {
           throw e;
