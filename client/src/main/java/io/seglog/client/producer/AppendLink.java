@@ -61,7 +61,10 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   ByteBuf beginAppend(PendingBatch batch, RangeRoute route) {
     if (!hasOpenFrame()) {
       frameNanos = getNanoTime();
-      pacer.recordFrame(frameNanos);
+      // Frames of full batches would otherwise postpone the waiting ranges indefinitely.
+      if (pacingTimer == null) {
+        pacer.recordFrame(frameNanos);
+      }
     }
     batch.sendNanos = frameNanos;
     int slot = batchesBySlot.size();
