@@ -51,6 +51,7 @@ public final class BrokerConfig {
   private static final int CORES_PER_DATA_LOOP = 4;
 
   private static final int MAX_DEFAULT_DATA_LOOP_COUNT = 16;
+
   /** The serial collector reports a heap of 512 MiB without one of its survivor spaces. */
   static final long MIN_WARM_UP_HEAP_BYTES = 480L << 20;
 
