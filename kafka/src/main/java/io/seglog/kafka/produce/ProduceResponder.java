@@ -159,8 +159,10 @@ final class ProduceResponder {
   /** Reports the newest request to the loop's pacing, once {@code produce} has its batches. */
   void recordRequest(PendingProduce produce) {
     // A transaction waits for all its batches, so their overlap does not show an open loop.
+    boolean isTransactional = produce.getTransactionalProducer() != null;
     senderMonitor.recordRequest(
-        pipelining && produce.getTransactionalProducer() == null,
+        pipelining && !isTransactional,
+        /* combinesBatches= */ produce.getAppends().size() > 1 && !isTransactional,
         produce.getMaxBatchBytes(),
         /* unansweredBatchCount= */ produces.size() * produce.getAppends().size());
   }

@@ -6,9 +6,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Tells the {@link PacingPolicy} whether one connection's rate of appends is bound by their
- * latency. That is so if its requests follow each other closely but never overlap, or if its
- * batches are full, so that its window of requests cannot carry more. It also reports the
- * connection's peak count of unanswered batches. Confined to one loop.
+ * latency. That is so if its requests follow each other closely, never overlap and have one batch
+ * each, or if its batches are full, so that its window of requests cannot carry more. It also
+ * reports the connection's peak count of unanswered batches. Confined to one loop.
  */
 public final class SenderMonitor {
   /** Half of the Java producer's default {@code batch.size}. */
@@ -33,10 +33,11 @@ public final class SenderMonitor {
 
   /**
    * Records a request whose largest batch has {@code maxBatchBytes}. It {@code overlaps} if an
-   * earlier one was unanswered at its arrival. {@code unansweredBatchCount} includes its own
-   * batches.
+   * earlier one was unanswered at its arrival. It {@code combinesBatches} if its sender has queued
+   * several for it. {@code unansweredBatchCount} includes its own batches.
    */
-  public void recordRequest(boolean overlaps, int maxBatchBytes, int unansweredBatchCount) {
+  public void recordRequest(
+      boolean overlaps, boolean combinesBatches, int maxBatchBytes, int unansweredBatchCount) {
     long nowNanos = environment.clock().getNanoTime();
     boolean paused = nowNanos - lastRequestNanos >= MIN_PAUSE_NANOS;
     lastRequestNanos = nowNanos;
@@ -45,7 +46,9 @@ public final class SenderMonitor {
     boolean hasSmallBatches = maxBatchBytes < FULL_BATCH_BYTES;
     PacingPolicy pacing = environment.eventLoop().getPacing();
     pacing.recordAppend(
-        paused || (hasSmallBatches && requestsSinceOverlap < REMEMBERED_REQUEST_COUNT));
+        paused
+            || (hasSmallBatches
+                && (combinesBatches || requestsSinceOverlap < REMEMBERED_REQUEST_COUNT)));
     if (windowStartNanos != pacing.getWindowStartNanos()) {
       windowStartNanos = pacing.getWindowStartNanos();
       peakBatchCount = 0;

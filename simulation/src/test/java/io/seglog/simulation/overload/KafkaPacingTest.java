@@ -38,7 +38,6 @@ class KafkaPacingTest {
   private static final String TOPIC = "wide";
   private static final Duration STEP = Duration.ofNanos(250_000);
   private static final long LINGER_NANOS = Duration.ofMillis(1).toNanos();
-  private static final int MAX_IN_FLIGHT_COUNT = 5;
 
   private final ClusterFixture fixture =
       new ClusterFixture(
@@ -62,6 +61,7 @@ class KafkaPacingTest {
   private final List<ModelConsumer> consumers = new ArrayList<>();
   private final List<Long> acknowledgementNanos = new ArrayList<>();
   private final List<Long> deliveryNanos = new ArrayList<>();
+  private int maxInFlightCount = 5;
   private int responsePacketCount;
   private int fetchCount;
 
@@ -79,6 +79,20 @@ class KafkaPacingTest {
     assertThat(acknowledgementNanos).hasSizeGreaterThan(9000);
     assertThat(findPercentile(acknowledgementNanos, 99)).isLessThan(Duration.ofMillis(35));
     assertThat(findPercentile(deliveryNanos, 99)).isLessThan(Duration.ofMillis(50));
+  }
+
+  /** Such a producer queues its records while it waits, so a pause does not lower its rate. */
+  @Test
+  void pacesProducersWithOneRequestOfManyPartitionsInFlight() {
+    maxInFlightCount = 1;
+    startClients(16, 3);
+    runLoad(20_000, Duration.ofMillis(500));
+    runLoad(20_000, Duration.ofMillis(500));
+
+    // Without pacing, there are about 1,360.
+    assertThat(responsePacketCount).isLessThan(1230);
+    assertThat(acknowledgementNanos).hasSizeGreaterThan(9000);
+    assertThat(findPercentile(acknowledgementNanos, 99)).isLessThan(Duration.ofMillis(35));
   }
 
   /** The linger time, two round trips and a commit take about 6 ms. */
@@ -157,7 +171,7 @@ class KafkaPacingTest {
       }
       if (!queuedSendNanos.isEmpty()
           && nowNanos - queuedSendNanos.getFirst() >= LINGER_NANOS
-          && inFlightSendNanos.size() < MAX_IN_FLIGHT_COUNT) {
+          && inFlightSendNanos.size() < maxInFlightCount) {
         sendQueuedRecords();
       }
     }
