@@ -157,7 +157,7 @@ public final class ShardRebuilder {
   private void removeDeletedTopics(Set<TopicId> deletedIds) {
     for (Topic topic : List.copyOf(state.getTopics().listTopics())) {
       if (deletedIds.contains(topic.getId())) {
-        recovered.removeTopic(topic);
+        recovered.removeTopic(topic, timeMillis);
         report.setDeletedTopicCount(report.getDeletedTopicCount() + 1);
       }
     }

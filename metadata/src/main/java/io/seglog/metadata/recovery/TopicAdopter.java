@@ -56,7 +56,7 @@ record TopicAdopter(
       if (observed.getEpoch() <= findMaxEpoch(namesake)) {
         return;
       }
-      recovered.removeTopic(namesake);
+      recovered.removeTopic(namesake, inventory.getMaxTimeMillis());
     }
     recovered.addTopic(observed.getName(), topicId, observed.getTopicFirstEpoch());
     report.setAddedTopicCount(report.getAddedTopicCount() + 1);

@@ -80,9 +80,8 @@ public final class RecoveredState {
   }
 
   /** Removes a topic that is known to be deleted, with its committed offsets. */
-  public void removeTopic(Topic topic) {
-    state.getTopics().removeTopic(topic);
-    state.getOffsets().removeEntries(topic.getId());
+  public void removeTopic(Topic topic, long timeMillis) {
+    state.removeDeletedTopic(topic, timeMillis);
   }
 
   /** Returns {@code source} with {@code chain}, in an epoch that no earlier generation used. */

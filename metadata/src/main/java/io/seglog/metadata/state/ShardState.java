@@ -124,6 +124,34 @@ public final class ShardState {
     groupStates.retainEntries(this::ownsHash);
   }
 
+  /** Removes a topic whose deletion was in a lost log, as were any appends before it. */
+  void removeDeletedTopic(Topic topic, long timeMillis) {
+    CommandBatch batch =
+        CommandBatch.newBuilder()
+            .setVersion(COMMAND_VERSION)
+            .setTimeMillis(timeMillis)
+            // No agreed time exists yet, so nothing may expire.
+            .setTimeUncertaintyMillis(timeMillis)
+            .setMaxOffsetBytes(Long.MAX_VALUE)
+            .build();
+    topicCommands.removeTopicState(
+        topic, /* mayHaveHadRecords= */ true, createContext(batch, ShardListener.NONE));
+  }
+
+  private CommandContext createContext(CommandBatch batch, ShardListener listener) {
+    return new CommandContext(
+        batch.getVersion(),
+        batch.getTimeMillis(),
+        batch.getTimeMillis() - batch.getTimeUncertaintyMillis(),
+        batch.getMaxRangeCount(),
+        batch.getMaxOffsetBytes(),
+        batch.getMaxHistoryEntryCount(),
+        topics.getRangeMemory(),
+        topics.getStorages(),
+        generation,
+        listener);
+  }
+
   private boolean ownsHash(int nameHash) {
     return interval == null
         || (nameHash >= interval.getFirstHash() && nameHash <= interval.getLastHash());
@@ -193,18 +221,7 @@ public final class ShardState {
       throw new MalformedDataException(
           "command version=%d must be in [1, %d]".formatted(batch.getVersion(), COMMAND_VERSION));
     }
-    var context =
-        new CommandContext(
-            batch.getVersion(),
-            batch.getTimeMillis(),
-            batch.getTimeMillis() - batch.getTimeUncertaintyMillis(),
-            batch.getMaxRangeCount(),
-            batch.getMaxOffsetBytes(),
-            batch.getMaxHistoryEntryCount(),
-            topics.getRangeMemory(),
-            topics.getStorages(),
-            generation,
-            listener);
+    CommandContext context = createContext(batch, listener);
     sealTimes.recordBatch(batch, context);
     offsets.upgradeEntries(topics, context);
     offsets.getMarkers().removeExpiredMarkers(context.earliestMillis());

@@ -160,16 +160,7 @@ final class TopicCommands {
     long timeMillis = context.timeMillis();
     long deleteKey = RequestHistory.computeKey(topicId, topic.getDeleteRequestId());
     deletes.recordOutcome(deleteKey, timeMillis, RequestHistory.SUCCESS, context);
-    creates.recordOutcome(
-        computeCreateKey(topicId), topic.getIssuedAtMillis(), RequestHistory.SUCCESS, context);
-    if (context.version() >= DELETED_NAMES_COMMAND_VERSION && topic.mayHaveHadRecords()) {
-      deletedNames.addName(
-          topic.getName(),
-          context.maxHistoryEntryCount(),
-          context.version() >= NAME_FILTER_COMMAND_VERSION);
-    }
-    topics.removeTopic(topic);
-    offsets.removeTopic(topic, context);
+    removeTopicState(topic, topic.mayHaveHadRecords(), context);
     for (int index = 0; index < topic.getRangeCount(); index++) {
       context.reportRangeChange(topic, index);
       topic
@@ -181,6 +172,23 @@ final class TopicCommands {
     context.listener().onTopicDeleted(topic);
     context.listener().onTopicRemoved(topicId);
     return Reply.EMPTY;
+  }
+
+  /** Removes {@code topic}, and keeps what a late create and the readers of its successor need. */
+  void removeTopicState(Topic topic, boolean mayHaveHadRecords, CommandContext context) {
+    creates.recordOutcome(
+        computeCreateKey(topic.getId()),
+        topic.getIssuedAtMillis(),
+        RequestHistory.SUCCESS,
+        context);
+    if (context.version() >= DELETED_NAMES_COMMAND_VERSION && mayHaveHadRecords) {
+      deletedNames.addName(
+          topic.getName(),
+          context.maxHistoryEntryCount(),
+          context.version() >= NAME_FILTER_COMMAND_VERSION);
+    }
+    topics.removeTopic(topic);
+    offsets.removeTopic(topic, context);
   }
 
   private Result<Reply> applyNewAlter(

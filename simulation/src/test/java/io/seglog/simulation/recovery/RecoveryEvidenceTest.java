@@ -221,6 +221,31 @@ class RecoveryEvidenceTest {
     assertThat(fixture.listTopics()).isEmpty();
   }
 
+  /** A Kafka consumer whose leader epoch is below the first epoch starts the successor again. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void marksSuccessorOfTopicThatWasDeletedAfterBackup(int backedUpRecordCount) {
+    var fixture = new RecoveryFixture(SEED, 3);
+    fixture.createTopic(TOPIC, 1, Map.of());
+    fixture.appendRecords(TOPIC, 1, backedUpRecordCount);
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.appendRecords(TOPIC, 1, 3);
+    int deletedEpoch = fixture.describeTopic(TOPIC).info().getRoutes(0).getEpoch();
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+    fixture.runSeconds(1);
+    recoverFromBackup(fixture, backup);
+
+    TopicId successorId = TopicId.fromKey(fixture.createTopic(TOPIC, 1, Map.of()).getTopicId());
+
+    var request = ListSegments.newBuilder().setRange(successorId.getRangeId(0).toKey());
+    SegmentPage page =
+        fixture
+            .submitOperation(Operation.newBuilder().setListSegments(request))
+            .getValue()
+            .getSegmentPage();
+    assertThat(page.getTopicFirstEpoch()).isGreaterThan(deletedEpoch);
+  }
+
   /** The first recovery sees no tombstone, and the second one sees those of an old generation. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
