@@ -2,6 +2,8 @@ package io.seglog.simulation.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.protocol.message.Route;
+import io.seglog.protocol.message.TopicInfo;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
@@ -15,13 +17,13 @@ class IdleProducerOutageTest {
 
   @Test
   void delaysOnlyFirstTopicOfUnavailableShard() {
-    int shardId = fixture.createTopic("second").getShardId();
-    assertThat(shardId).isZero();
+    List<SimulatedBroker> voters = selectVoterMajority();
+    String secondTopic = createTopicWithoutReplicaOn(voters);
     sender.sendKeys();
-    sender.sendKeys("second");
-    ClusterFixture.setPaused(selectVoterMajority(), true);
+    sender.sendKeys(secondTopic);
+    ClusterFixture.setPaused(voters, true);
     fixture.runSeconds(75);
-    sender.sendKeys("second");
+    sender.sendKeys(secondTopic);
 
     long startNanos = fixture.simulator.getNanoTime();
     sender.sendKeys();
@@ -93,6 +95,26 @@ class IdleProducerOutageTest {
     fixture.runSeconds(15);
 
     assertThat(sender.sendKeys()).containsOnly(0, 1, 2, 3);
+  }
+
+  /** Returns a topic of the only shard whose segment takes appends without {@code brokers}. */
+  private String createTopicWithoutReplicaOn(List<SimulatedBroker> brokers) {
+    for (int index = 0; ; index++) {
+      assertThat(index).isLessThan(100);
+      String name = index + "-second";
+      assertThat(fixture.createTopic(name).getShardId()).isZero();
+      fixture.sendRecord(name);
+      fixture.awaitAppends();
+      Route route =
+          fixture
+              .<TopicInfo>requireSuccess(done -> fixture.admin.lookupTopic(name, done))
+              .getRoutes(0);
+      if (brokers.stream()
+          .map(SimulatedBroker::getId)
+          .noneMatch(id -> id == route.getLeaderId() || route.getFollowerIdsList().contains(id))) {
+        return name;
+      }
+    }
   }
 
   /** Returns three of the five voters that hold no replica of the active segment. */
