@@ -32,7 +32,15 @@ public final class ShardSnapshots {
    * A receiver holds each chunk as one array. With its header, an array of a whole MiB would take
    * two of G1's smallest regions.
    */
-  private static final int CHUNK_SIZE_BYTES = (1 << 20) - 64;
+  private static final int MAX_CHUNK_BYTES = (1 << 20) - 64;
+
+  /**
+   * A slow receiver is silent while it takes in a chunk, so its ranges fail over and the transfer
+   * restarts. Each chunk costs a round trip, so only a large snapshot has larger ones.
+   */
+  private static final int MIN_CHUNK_BYTES = 64 << 10;
+
+  private static final int PREFERRED_CHUNK_COUNT = 128;
 
   private static final int BUFFER_SIZE_BYTES = 16 << 10;
 
@@ -90,8 +98,10 @@ public final class ShardSnapshots {
     }
     ByteString bytes = ByteString.copyFrom(buffers);
     var chunks = new ArrayList<ByteString>();
-    for (int start = 0; start < bytes.size(); start += CHUNK_SIZE_BYTES) {
-      chunks.add(bytes.substring(start, Math.min(bytes.size(), start + CHUNK_SIZE_BYTES)));
+    int chunkBytes =
+        Math.clamp(bytes.size() / PREFERRED_CHUNK_COUNT, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    for (int start = 0; start < bytes.size(); start += chunkBytes) {
+      chunks.add(bytes.substring(start, Math.min(bytes.size(), start + chunkBytes)));
     }
     return chunks;
   }
