@@ -300,6 +300,7 @@ final class RollScheduler {
 
     RollPass(Iterator<RangeLeaderStateMachine> ranges) {
       this.ranges = ranges;
+      degradationPace.startSweep();
     }
 
     /** Returns whether ranges remain for the next tick. */
@@ -364,7 +365,7 @@ final class RollScheduler {
       }
       Member local = context.getLoop().membership().getLocalMember();
       return context.planner().canKeepLocalSegments()
-          ? local.isDegraded() && degradationPace.isRollDue(local, range)
+          ? local.isDegraded() && degradationPace.isHandoverDue(local, range)
           : decommissionPace.isRollDue(local, range.getRangeId());
     }
 

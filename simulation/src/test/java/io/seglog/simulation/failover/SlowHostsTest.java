@@ -36,7 +36,8 @@ class SlowHostsTest {
     for (int rangeIndex = 0; rangeIndex < QUIET_RANGE_COUNT; rangeIndex++) {
       sendRecord("quiet", rangeIndex);
     }
-    runLoad(30);
+    fixture.runSeconds(90);
+    runLoad(10);
   }
 
   @Test
@@ -77,6 +78,18 @@ class SlowHostsTest {
 
     fixture.runSeconds(360);
     assertThat(countActiveReplicas(slowBroker)).isZero();
+  }
+
+  @Test
+  void relievesRarelyWrittenRangesThatTogetherCarryManyAppends() {
+    runQuietLoad(40);
+    SimulatedBroker slowBroker = brokers.getFirst();
+    slowBroker.getMachine().setNetworkDelay(Duration.ofMillis(40));
+    runQuietLoad(12);
+    long initialBytes = ClusterFixture.getMetric(slowBroker, "appended_bytes");
+    runQuietLoad(5);
+
+    assertThat(ClusterFixture.getMetric(slowBroker, "appended_bytes")).isEqualTo(initialBytes);
   }
 
   @Test
@@ -142,6 +155,16 @@ class SlowHostsTest {
     for (int i = 0; i < seconds * RECORDS_PER_SECOND; i++) {
       sendRecord("busy", fixture.simulator.getRandom().nextInt(BUSY_RANGE_COUNT));
       fixture.simulator.runFor(Duration.ofSeconds(1).dividedBy(RECORDS_PER_SECOND));
+    }
+  }
+
+  /** Also appends to each quiet range about once in 30 s. */
+  private void runQuietLoad(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (int i = 0; i < QUIET_RANGE_COUNT / 30; i++) {
+        sendRecord("quiet", fixture.simulator.getRandom().nextInt(QUIET_RANGE_COUNT));
+      }
+      runLoad(1);
     }
   }
 
