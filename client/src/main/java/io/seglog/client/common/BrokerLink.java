@@ -360,7 +360,10 @@ public class BrokerLink {
       scheduleIdleTimeout(temporary ? TEMPORARY_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
     } else if (openChannel.getReceivedFrameCount() != checkedFrameCount
         || openChannel.getUndeliveredBytes() != checkedUndeliveredBytes) {
-      if (silentTicks > PING_AFTER_TICKS && outage == null && checkedFrameCount > 0) {
+      if (silentTicks > PING_AFTER_TICKS
+          && !pingDeferred
+          && outage == null
+          && checkedFrameCount > 0) {
         recordSlowAnswer(silentTicks - PING_AFTER_TICKS);
       }
       silentTicks = -getExtraPingDelayTicks();
