@@ -1,6 +1,6 @@
 # K25: adding or removing brokers pauses appends
 
-**Status:** fixed for the route to a vanished host. The other pauses are open.
+**Status:** fixed for the route to a vanished host, and for [rolls at a slow shard](optional-roll-waits-for-slow-shard.md). The other pauses are open.
 
 **Found by:** the project's own journal and test runs.
 
@@ -15,6 +15,7 @@ A client whose connection had already ended, after two idle minutes, looks the t
 That costs one lookup per topic and idle period. In 2 of 12 seeds with six brokers the lookup went to the vanished host too, which still takes 600 ms.
 
 **Failed attempts:** A lookup after 100 ms without a reply was rejected: distant clients, and all clients of an overloaded broker, would add lookups. The Java producer's pause was not attempted.
+A slower start for a busy new broker [did not remove its stall](../cold-and-slow-brokers.md#a-slow-start-by-idle-time-rejected).
 
 **Cost:** None.
 
