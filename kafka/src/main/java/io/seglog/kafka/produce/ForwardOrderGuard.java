@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * or at a time limit, and is not repeated while the forwarding lasts.
  */
 final class ForwardOrderGuard {
-  /** A backlog has ended after this time without a commit, plus its age up to the maximum. */
+  /**
+   * A backlog has ended after this time without a pending batch, plus its age up to the maximum.
+   */
   private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -62,6 +64,7 @@ final class ForwardOrderGuard {
     private final Key key;
     private final Queue<Runnable> delayedAppends = new ArrayDeque<>(0);
     private long progressNanos = getNanoTime();
+    private int pendingCount;
     private long idleTimeoutNanos;
     private long delayStartNanos;
     private boolean released;
@@ -71,7 +74,9 @@ final class ForwardOrderGuard {
       environment.eventLoop().schedule(CHECK_INTERVAL_NANOS, this::checkProgress);
     }
 
-    void recordCommit() {
+    /** Call this once for each forwarded batch, when its forwarder learns the result. */
+    void recordResponse() {
+      pendingCount--;
       progressNanos = getNanoTime();
     }
 
@@ -83,12 +88,13 @@ final class ForwardOrderGuard {
     }
 
     private void recordArrival(long maxAgeNanos) {
+      pendingCount++;
       idleTimeoutNanos = Math.min(MIN_IDLE_NANOS + maxAgeNanos, MAX_IDLE_NANOS);
       releaseAppendsAfter(maxAgeNanos + AGE_MARGIN_NANOS);
     }
 
     private void checkProgress() {
-      if (getNanoTime() - progressNanos >= idleTimeoutNanos) {
+      if (pendingCount == 0 && getNanoTime() - progressNanos >= idleTimeoutNanos) {
         releaseAppendsAfter(0);
         backlogsByKey.remove(key);
       } else {

@@ -6,6 +6,7 @@ import io.seglog.protocol.BatchView;
 import io.seglog.protocol.Frames;
 import io.seglog.protocol.MessageType;
 import io.seglog.protocol.RangeId;
+import io.seglog.protocol.Result;
 import io.seglog.protocol.RpcMethod;
 import io.seglog.protocol.message.Failure;
 import io.seglog.protocol.message.ForwardAppend;
@@ -102,13 +103,13 @@ final class ForwardedBatch implements KafkaAppendListener {
                 .recordForwardedBatch(rangeId, request.getWriterKey(), request.getMaxAgeNanos())
             : null;
     Round round = request.hasRoundId() ? new Round(rangeId, request.getRoundId()) : null;
+    var forwarded = new ForwardedBatch(call, backlog, appender.getRefusedRounds(), round);
     Failure refusal = round == null ? null : appender.getRefusedRounds().findRefusal(round);
     if (refusal != null) {
-      call.sendFailure(refusal);
+      forwarded.sendResult(Result.ofFailure(refusal));
       return;
     }
     var sender = new AppendSender(request.hasPrincipalName() ? request.getPrincipalName() : null);
-    var forwarded = new ForwardedBatch(call, backlog, appender.getRefusedRounds(), round);
     appender.appendBatch(
         rangeId,
         batch,
@@ -136,12 +137,9 @@ final class ForwardedBatch implements KafkaAppendListener {
 
   @Override
   public void onAppendCommitted(int tag, long baseOffset, LeaderRange range) {
-    if (backlog != null) {
-      backlog.recordCommit();
-    }
     response.setBaseOffset(baseOffset).setStartOffset(range.getStartOffset());
     if (shareTimeout == null) {
-      call.sendResponse(response.build());
+      sendResult(Result.ofValue(response.build()));
     } else {
       holdsResponse = true;
     }
@@ -152,24 +150,25 @@ final class ForwardedBatch implements KafkaAppendListener {
       shareTimeout.cancel();
       shareTimeout = null;
       if (holdsResponse) {
-        call.sendResponse(response.build());
+        sendResult(Result.ofValue(response.build()));
       }
     }
   }
 
   @Override
   public void onAppendUncommitted(int tag, int epoch, long baseOffset, Failure failure) {
-    call.sendResponse(response.setBaseOffset(baseOffset).setUncommittedEpoch(epoch).build());
+    sendResult(
+        Result.ofValue(response.setBaseOffset(baseOffset).setUncommittedEpoch(epoch).build()));
   }
 
   @Override
   public void onResendRequired(int tag, LeaderRange range) {
-    call.sendResponse(response.setRequiresResend(true).build());
+    sendResult(Result.ofValue(response.setRequiresResend(true).build()));
   }
 
   @Override
   public void onPossibleDuplicate(int tag, long newestOffset) {
-    call.sendResponse(response.setPossibleOriginalOffset(newestOffset).build());
+    sendResult(Result.ofValue(response.setPossibleOriginalOffset(newestOffset).build()));
   }
 
   @Override
@@ -177,7 +176,14 @@ final class ForwardedBatch implements KafkaAppendListener {
     if (round != null) {
       refusedRounds.recordFailure(round, failure);
     }
-    call.sendFailure(failure);
+    sendResult(Result.ofFailure(failure));
+  }
+
+  private void sendResult(Result<ForwardedAppend> result) {
+    if (backlog != null) {
+      backlog.recordResponse();
+    }
+    call.sendResult(result);
   }
 
   private static @Nullable DuplicateCheck readDuplicateCheck(

@@ -23,27 +23,23 @@ class ForwardOrderGuardTest {
 
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "a new backlog without commits, 0, false, 300",
-    "an old backlog without commits, 1000, false, 1300",
-    "the limit of the idle timeout, 10000, false, 2000",
-    "a backlog that never ends, 0, true, 20000"
+    "a new backlog that has ended, 0, true, 300",
+    "an old backlog that has ended, 1000, true, 1300",
+    "the limit of the idle timeout, 10000, true, 2000",
+    "a batch that stays pending, 0, false, 20000"
   })
   void releasesDelayedAppendsInOrder(
-      String description, long ageMillis, boolean hasCommits, long expectedDelayMillis) {
+      String description, long ageMillis, boolean isAnswered, long expectedDelayMillis) {
     ForwardOrderGuard.Backlog backlog =
         guard.recordForwardedBatch(RANGE_ID, WRITER_KEY, Duration.ofMillis(ageMillis).toNanos());
+    if (isAnswered) {
+      backlog.recordResponse();
+    }
     long startNanos = simulator.getNanoTime();
     backlog.delayAppend(() -> appendedIndexes.add(0));
     backlog.delayAppend(() -> appendedIndexes.add(1));
 
-    simulator.runUntil(
-        () -> {
-          if (hasCommits) {
-            backlog.recordCommit();
-          }
-          return !appendedIndexes.isEmpty();
-        },
-        Duration.ofSeconds(30));
+    simulator.runUntil(() -> !appendedIndexes.isEmpty(), Duration.ofSeconds(30));
 
     assertThat(Duration.ofNanos(simulator.getNanoTime() - startNanos).toMillis())
         .isBetween(expectedDelayMillis, expectedDelayMillis + 100);
