@@ -17,7 +17,7 @@ They were slow, but only load warms a JVM up.
 | A longer grace period | Rejected by argument: the warm-up took from 5 to over 60 s, and a faulty new broker would keep its load as long. |
 | Excuse a JVM that compiles | Rejected by argument: all brokers of a young cluster compile, and the JVM counts pauses as compilation time. |
 | Excuse a process that uses more CPU time than its peers | Rejected by argument: so does one that only collects garbage. |
-| **Compare the loops' running and waiting time with the references'** | Chosen. A paused loop is not busy, a starved one runs less, and a slow disk or link leaves it idle. Own work needs ten slow measurements, and none counts while the JVM compiles. |
+| **Compare the loops' running and waiting time with the references'** | Chosen. A paused loop is not busy, a starved one runs less, and a slow disk or link leaves it idle. Own work needs ten slow measurements or 10 s of them, and none counts while the JVM compiles. |
 
 | Real run | Build | Degraded new brokers | Their share of the writes at the end | Longest append |
 |---|---|---|---|---|
@@ -57,6 +57,7 @@ In the last two pairs, the hypervisor slowed the references too. The p99 is that
 
 **What failed:**
 
+- Ten measurements of a saturated loop took over 30 s, so 2 of 11 seeds had no verdict on a throttled processor in time. The wait now also ends after 10 s.
 - The timer of the load report, at two samples per second, missed short pauses in 1 to 3 of 9 episodes. A broker now samples its timers every 40 ms while it is measured.
 - Counting three series with slow references as a lasting overload delayed the verdict after a common delay of 6 s. It is now 10 s of them.
 - A range's own history left a long tail on the slow leader, so the leader also uses the mean of its quiet ranges. With one real broker stopped for 150 of every 200 ms, that workload then had 1,266 rolls against 1,473 in 0.4.

@@ -57,6 +57,9 @@ public final class DegradationDetector {
   /** A broker that is slow from its own load gets this many measurements to finish or shed it. */
   private static final int BUSY_LEADER_SLOW_COUNT = 10;
 
+  /** Each measurement of a saturated loop takes seconds, so its wait is also limited in time. */
+  private static final long MAX_OWN_WORK_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int BUSY_LEADER_FACTOR = 2;
   private static final long MIN_BUSY_BYTES_PER_SECOND = 1 << 20;
 
@@ -286,6 +289,8 @@ public final class DegradationDetector {
   private boolean mayBecomeDegraded(Degradation evidence) {
     boolean isOwnWork =
         !panel.hasMajority(history -> history.isSlow() && !history.isDelayedByOwnWork());
+    boolean awaitsOwnWork =
+        isOwnWork && clock.getNanoTime() - seriesStartNanos < MAX_OWN_WORK_NANOS;
     return !state.isSuppressed()
         && canPeersTakeLoad()
         && !(isOwnWork && isWarmingUp())
@@ -293,7 +298,7 @@ public final class DegradationDetector {
             || consecutiveSlowCount >= MAX_PAUSED_SLOW_COUNT
             || (long) consecutiveSlowCount * evidence.getDelayMillis()
                 >= MIN_PAUSED_DELAY_SUM_MILLIS)
-        && (consecutiveSlowCount >= BUSY_LEADER_SLOW_COUNT || !(isOwnWork || isBusyLeader()));
+        && (consecutiveSlowCount >= BUSY_LEADER_SLOW_COUNT || !(awaitsOwnWork || isBusyLeader()));
   }
 
   private boolean isCausedByPauses(Degradation evidence) {
