@@ -3,6 +3,7 @@ package io.seglog.runtime;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how much one event loop batches. The loop polls its sockets once per round, and all work
@@ -13,6 +14,8 @@ import java.util.function.Supplier;
  * its loop.
  */
 public final class PacingPolicy {
+  private static final long SENDER_WAIT_LIFETIME_NANOS = 100_000_000;
+
   /** The round is this many frame intervals, times the busy share. */
   private static final int FRAME_INTERVALS_PER_ROUND = 12;
 
@@ -60,6 +63,7 @@ public final class PacingPolicy {
   private long roundLimitNanos;
   private double deferrableShare;
   private long lastAppendNanos;
+  private @Nullable Long senderWaitNanos;
   private long windowStartNanos;
 
   /** The sum of the connections' peak counts of unanswered batches in the current window. */
@@ -97,8 +101,14 @@ public final class PacingPolicy {
   }
 
   /** Records that a sender is paused until earlier appends commit, so any delay lowers its rate. */
-  public void recordWaitingSender() {
+  public void recordWaitingSender(long nowNanos) {
     deferrableShare = 0;
+    senderWaitNanos = nowNanos;
+  }
+
+  /** Returns whether a sender has just been paused, so that appends could use more of the disk. */
+  public boolean hasWaitingSender(long nowNanos) {
+    return senderWaitNanos != null && nowNanos - senderWaitNanos < SENDER_WAIT_LIFETIME_NANOS;
   }
 
   /** Identifies the window to which {@link #addConcurrency} adds. */

@@ -190,7 +190,7 @@ public final class AppendScheduler {
     if (!blockedAccounts.isEmpty()) {
       lastWaitNanos = nowNanos;
       window.recordWait();
-      environment.eventLoop().getPacing().recordWaitingSender();
+      environment.eventLoop().getPacing().recordWaitingSender(nowNanos);
     }
     long replicatedSequence = pipeline.getReplicatedSequence();
     while (!charges.isEmpty() && charges.element().writeSequence <= replicatedSequence) {

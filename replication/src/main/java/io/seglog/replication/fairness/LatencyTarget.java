@@ -2,7 +2,9 @@ package io.seglog.replication.fairness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
 
 /**
  * The lowest latency of appends at which their replicas keep most of their capacity.
@@ -19,6 +21,14 @@ final class LatencyTarget {
   /** Keeps five sixths of the capacity. */
   private static final double TARGET_PER_FIXED_LATENCY = 6;
 
+  /** Three times the model's slope, because the capacity is a low estimate. */
+  private static final double MULTIPLE_PER_FIXED_SHARE = 3 * TARGET_PER_FIXED_LATENCY;
+
+  /** One pass of sorting can disturb all the probes of two seconds. */
+  private static final long PROBE_LIFETIME_NANOS = MILLISECONDS.toNanos(4500);
+
+  private static final int MIN_PROBE_COUNT = 2;
+
   /** The mean latency of one loop's appends, and its broker's rate in bytes per nanosecond. */
   record Measurement(long latencyNanos, double rate) {
     /** Takes the mean rate, and the lower latency, since a stall may have raised one. */
@@ -27,27 +37,37 @@ final class LatencyTarget {
     }
   }
 
-  private @Nullable Measurement lastProbe;
-  private long probeCount;
+  private record Probe(long endNanos, Measurement measurement) {}
 
-  /** Combines the last two probes. */
+  private final Deque<Probe> probes = new ArrayDeque<>();
+
+  /** Has the lowest latency and the mean rate of {@code probes}. */
   private Measurement baseProbe = new Measurement(0, 0);
 
   /** {@code capacity} is in bytes per nanosecond. */
   long computeTargetNanos(double capacity) {
     // A probe that reaches the capacity spends its latency on work.
     double fixedShare = capacity > baseProbe.rate() ? 1 - baseProbe.rate() / capacity : 0;
-    double multiple = Math.max(1, TARGET_PER_FIXED_LATENCY * fixedShare);
+    double excessShare = fixedShare - 1 / TARGET_PER_FIXED_LATENCY;
+    double multiple =
+        Math.clamp(1 + MULTIPLE_PER_FIXED_SHARE * excessShare, 1, TARGET_PER_FIXED_LATENCY);
     return Math.max(MIN_TARGET_NANOS, (long) (multiple * (double) baseProbe.latencyNanos()));
   }
 
   boolean hasProbe() {
-    return probeCount > 0;
+    return !probes.isEmpty();
   }
 
-  void addProbe(Measurement probe) {
-    baseProbe = lastProbe == null ? probe : probe.combineWith(lastProbe);
-    // The first two probes are so close that one disturbance can span the second and the third.
-    lastProbe = ++probeCount == 2 ? baseProbe : probe;
+  void addProbe(Measurement probe, long nowNanos) {
+    probes.add(new Probe(nowNanos, probe));
+    while (probes.size() > MIN_PROBE_COUNT
+        && nowNanos - probes.getFirst().endNanos() > PROBE_LIFETIME_NANOS) {
+      probes.removeFirst();
+    }
+    List<Measurement> measurements = probes.stream().map(Probe::measurement).toList();
+    baseProbe =
+        new Measurement(
+            measurements.stream().mapToLong(Measurement::latencyNanos).min().orElseThrow(),
+            measurements.stream().mapToDouble(Measurement::rate).average().orElseThrow());
   }
 }

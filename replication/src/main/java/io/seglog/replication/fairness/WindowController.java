@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sizes the window, the cost that one tenant may have in flight, so that appends meet the {@link
- * LatencyTarget}. The rule is that of FAST TCP: its additive term gives equal windows to leaders
- * that share a disk. In a periodic <em>probe</em> the window is minimal, which measures the latency
- * without a queue.
+ * LatencyTarget}. It scales the window by the ratio of the latencies. An additive term, below the
+ * target, gives equal windows to leaders that share a disk. In a periodic <em>probe</em> the window
+ * is minimal, which measures the latency without a queue.
  */
 final class WindowController {
   static final long MIN_WINDOW_COST = 48 << 10;
@@ -39,7 +39,7 @@ final class WindowController {
   /** A probe continues while each interval has at most this fraction of the last one's latency. */
   private static final double DRAINING_FACTOR = 0.8;
 
-  /** The first period is shorter, since the onset of a flood disturbs the first probe. */
+  /** The first periods are shorter, since the onset of a flood disturbs the first probes. */
   private static final int FIRST_PERIOD_DIVISOR = 4;
 
   /** A queue is standing once it has not been empty for this long. */
@@ -65,6 +65,7 @@ final class WindowController {
   private long minProbeEndNanos;
   private @Nullable Measurement lastProbeInterval;
   private long periodMillis = MIN_PROBE_PERIOD_MILLIS;
+  private int periodDivisor = FIRST_PERIOD_DIVISOR;
   private long periodIndex;
   private boolean hasWaitedInInterval;
   private boolean hasWaitedInTick;
@@ -166,9 +167,10 @@ final class WindowController {
     }
     // A low rate shows a stall, or a host that is slower than in the probes, rather than a queue.
     long minCost = interval.rate() < throughput.getMinCapacity() ? windowCost : MIN_WINDOW_COST;
+    long addedCost = isStanding && targetRatio < 1 ? 0 : ADDED_COST;
     // The probes cannot show capacity that the limits have never let anyone use.
     double drainCost = DRAIN_RATE_FACTOR * unqueuedCostPerNano * (double) getTargetNanos();
-    double cost = Math.max((double) windowCost * factor + ADDED_COST, drainCost);
+    double cost = Math.max((double) windowCost * factor + addedCost, drainCost);
     windowCost = Math.clamp((long) cost, minCost, maxWindowCost);
     queueBalance += isStanding && (hasWaitedInInterval || isSlow) ? 1 : -1;
   }
@@ -191,7 +193,7 @@ final class WindowController {
     probing = false;
     Measurement probe = interval.combineWith(previous);
     boolean isFirstProbe = !target.hasProbe();
-    target.addProbe(probe);
+    target.addProbe(probe, clock.getNanoTime());
     if (isFirstProbe) {
       // The latency grows at most in proportion to the window.
       long cost = MIN_WINDOW_COST * getTargetNanos() / probe.latencyNanos();
@@ -203,7 +205,9 @@ final class WindowController {
     while (periodMillis < MIN_PERIOD_PER_PROBE * probeMillis) {
       periodMillis *= 2;
     }
-    periodMillis /= isFirstProbe ? FIRST_PERIOD_DIVISOR : 1;
+    boolean isShortProbe = periodMillis == MIN_PROBE_PERIOD_MILLIS;
+    periodMillis /= periodDivisor;
+    periodDivisor = isShortProbe ? Math.max(1, periodDivisor / 2) : 1;
     periodIndex = getPeriodIndex();
   }
 

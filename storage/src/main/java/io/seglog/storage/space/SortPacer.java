@@ -42,6 +42,9 @@ final class SortPacer {
 
   private static final int IDLE_FACTOR = 1;
 
+  /** Fair shares keep commits short although appends wait, so a pass must not take the slack. */
+  private static final int LIMITED_IDLE_FACTOR = 15;
+
   private final StoreContext context;
   private final SharedLog log;
   private final TailCache cache;
@@ -87,7 +90,9 @@ final class SortPacer {
     long intervalNanos = StoreLimits.TICK_NANOS * stepBytes / bytesPerTick;
     Runnable awaitInterval =
         () -> awaitInterval(startNanos, intervalNanos, () -> callback.accept(stepBytes));
-    if (isCached && log.getRecentCommitNanos() < OVERLOADED_COMMIT_NANOS) {
+    if (context.environment().eventLoop().getPacing().hasWaitingSender(context.getNanoTime())) {
+      space.awaitNextStep(startNanos, LIMITED_IDLE_FACTOR, awaitInterval);
+    } else if (isCached && log.getRecentCommitNanos() < OVERLOADED_COMMIT_NANOS) {
       awaitInterval.run();
     } else {
       space.awaitNextStep(startNanos, IDLE_FACTOR, awaitInterval);
