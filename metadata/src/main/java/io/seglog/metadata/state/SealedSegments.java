@@ -47,7 +47,7 @@ public record SealedSegments(TopicTable topics) {
     for (Topic topic : topics.listTopicsFrom(start.getTopicName())) {
       SegmentCursor topicStart =
           topic.getName().equals(start.getTopicName()) ? start : SegmentCursor.getDefaultInstance();
-      for (int rangeIndex = topicStart.getRangeIndex();
+      for (int rangeIndex = Math.max(0, topicStart.getRangeIndex());
           rangeIndex < topic.getRangeCount();
           rangeIndex++) {
         SegmentChain chain = topic.getRange(rangeIndex).getChain();

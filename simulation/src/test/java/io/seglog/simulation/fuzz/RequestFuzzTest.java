@@ -27,6 +27,7 @@ import io.seglog.protocol.message.Hello;
 import io.seglog.protocol.message.InspectRangeRequest;
 import io.seglog.protocol.message.ListEvidenceRequest;
 import io.seglog.protocol.message.ListProducersRequest;
+import io.seglog.protocol.message.ListReplicas;
 import io.seglog.protocol.message.ListTransactionsRequest;
 import io.seglog.protocol.message.LoadGroupRequest;
 import io.seglog.protocol.message.MeasureBrokersRequest;
@@ -39,6 +40,8 @@ import io.seglog.protocol.message.ReportSlowLinkRequest;
 import io.seglog.protocol.message.ResumeLinkRequest;
 import io.seglog.protocol.message.RetriedSend;
 import io.seglog.protocol.message.ScanProducersRequest;
+import io.seglog.protocol.message.SegmentCursor;
+import io.seglog.protocol.message.ShardInfo;
 import io.seglog.protocol.message.ShardInventoryRequest;
 import io.seglog.protocol.message.ShardRequest;
 import io.seglog.protocol.message.SurveyShardRequest;
@@ -46,6 +49,7 @@ import io.seglog.protocol.message.TransactionalIdNotice;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import io.seglog.simulation.cluster.SimulatedBroker;
+import io.seglog.simulation.fixture.ClusterFixture;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -129,23 +133,49 @@ class RequestFuzzTest extends FuzzTestBase {
       var operation =
           (Operation)
               drawRequest(operations, Operation.getDefaultInstance(), round > ROUND_COUNT * 0.8);
-      for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
-        rpc.call(
-            Endpoint.ofControlLoop(getContext(broker).info()),
-            Operations.SHARD_REQUEST,
-            ShardRequest.newBuilder().addOperations(operation).build(),
-            Duration.ofSeconds(1).toNanos(),
-            result -> {
-              if (result.isSuccess()
-                  && result.getValue().getOutcomesList().stream()
-                      .anyMatch(answer -> !answer.hasFailure())) {
-                acceptedKinds.add(operation.getKindCase());
-              }
-            });
+      // A random operation may have split the shard, and moved the topic.
+      for (ShardInfo shard : fixture.cluster.getShardMap().listShards()) {
+        for (SimulatedBroker broker : fixture.cluster.getBrokers()) {
+          rpc.call(
+              Endpoint.ofControlLoop(getContext(broker).info()),
+              Operations.SHARD_REQUEST,
+              ShardRequest.newBuilder()
+                  .setShardId(shard.getShardId())
+                  .addOperations(operation)
+                  .build(),
+              Duration.ofSeconds(1).toNanos(),
+              result -> {
+                if (result.isSuccess()
+                    && result.getValue().getOutcomesList().stream()
+                        .anyMatch(answer -> !answer.hasFailure())) {
+                  acceptedKinds.add(operation.getKindCase());
+                }
+              });
+        }
       }
       assertThatCode(this::runRound).as(operation::toString).doesNotThrowAnyException();
     }
     assertThat(acceptedKinds).contains(Operation.KindCase.REGISTER, Operation.KindCase.GET_RANGE);
+  }
+
+  @Test
+  void survivesListingFromNegativeRangeIndex() {
+    var start = SegmentCursor.newBuilder().setTopicName(ClusterFixture.TOPIC).setRangeIndex(-1);
+    var operation =
+        Operation.newBuilder().setListReplicas(ListReplicas.newBuilder().setStart(start));
+    SimulatedBroker leader =
+        fixture.cluster.findBroker(fixture.getShard(0).getLeaderId()).orElseThrow();
+
+    createPeerNode()
+        .call(
+            Endpoint.ofControlLoop(getContext(leader).info()),
+            Operations.SHARD_REQUEST,
+            ShardRequest.newBuilder().addOperations(operation).build(),
+            Duration.ofSeconds(1).toNanos(),
+            _ -> {});
+
+    runRound();
+    assertThat(fixture.sumCounter("shard_replica_failures")).isZero();
   }
 
   /** Most requests should find their topic. */

@@ -1,14 +1,17 @@
 package io.seglog.simulation.groups;
 
 import static io.seglog.simulation.SimulatedKafkaClient.JAVA;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seglog.membership.Membership;
 import io.seglog.protocol.message.BrokerState;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -89,7 +92,27 @@ class GroupListingTest {
     coordinator.getMachine().killProcess();
     cluster.runUntil(() -> !cluster.getCoordinator().equals(coordinator));
 
-    assertThat(listGroupsOfOthers(coordinator, JAVA)).containsOnly(STABLE_GROUP);
+    var groups = new ArrayList<String>();
+    for (SimulatedBroker broker : cluster.brokers.getBrokers()) {
+      if (!broker.equals(coordinator)) {
+        groups.addAll(listGroupsAfterCrash(broker, coordinator));
+      }
+    }
+    assertThat(groups).containsOnly(STABLE_GROUP);
+  }
+
+  /** Only a broker that has not yet declared {@code crashed} dead may make the client retry. */
+  private List<String> listGroupsAfterCrash(SimulatedBroker broker, SimulatedBroker crashed) {
+    Membership membership = broker.findMembership().orElseThrow();
+    BooleanSupplier isDead = () -> requireNonNull(membership.findMember(crashed.getId())).isDead();
+    if (!isDead.getAsBoolean()) {
+      ListGroupsResponseData response = requestListing(broker, JAVA);
+      if (Errors.forCode(response.errorCode()) != Errors.COORDINATOR_LOAD_IN_PROGRESS) {
+        return formatGroups(response);
+      }
+      cluster.simulator.runUntil(isDead, Duration.ofSeconds(1));
+    }
+    return listGroups(broker, JAVA);
   }
 
   private ClassicMember startMember() {
@@ -108,7 +131,10 @@ class GroupListingTest {
   }
 
   private List<String> listGroups(SimulatedBroker broker, String library) {
-    ListGroupsResponseData response = requestListing(broker, library);
+    return formatGroups(requestListing(broker, library));
+  }
+
+  private static List<String> formatGroups(ListGroupsResponseData response) {
     assertThat(Errors.forCode(response.errorCode())).isEqualTo(Errors.NONE);
     return response.groups().stream()
         .map(group -> group.groupId() + " " + group.groupState())

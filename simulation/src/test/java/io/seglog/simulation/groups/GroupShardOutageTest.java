@@ -201,21 +201,36 @@ class GroupShardOutageTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void restoresNoMemberThatLeftDuringOutage(boolean isMarkerShardDown) {
-    var leaver = new ClassicMember(cluster, JAVA, topic);
-    leaver.takeRanges(topic, 4);
-    stopShards(isMarkerShardDown ? List.of(groupShard, markerShard) : List.of(groupShard));
+    List<ShardInfo> stoppedShards =
+        isMarkerShardDown ? List.of(groupShard, markerShard) : List.of(groupShard);
+    // A shard that has the voters of a stopped one cannot keep its quorum.
+    List<ShardInfo> sparedShards =
+        shards.stream()
+            .filter(shard -> !stoppedShards.contains(shard))
+            .filter(shard -> findVictimIds(stoppedShards, List.of(shard)).isPresent())
+            .toList();
+    String sparedTopic =
+        IntStream.range(0, 100)
+            .mapToObj(index -> cluster.createTopic("spared-" + index, 4))
+            .filter(info -> sparedShards.contains(shards.get(info.getShardId())))
+            .findFirst()
+            .orElseThrow()
+            .getName();
+    var leaver = new ClassicMember(cluster, JAVA, sparedTopic);
+    leaver.takeRanges(sparedTopic, 4);
+    stopShards(stoppedShards, sparedShards);
     leaver.leaveGroup();
-    var owner = new ClassicMember(cluster, JAVA, topic);
-    owner.takeRanges(topic, 4);
-    assertThat(owner.commitOffset(topic, 20)).isEqualTo(Errors.NONE);
+    var owner = new ClassicMember(cluster, JAVA, sparedTopic);
+    owner.takeRanges(sparedTopic, 4);
+    assertThat(owner.commitOffset(sparedTopic, 20)).isEqualTo(Errors.NONE);
 
     cluster.getCoordinator().getMachine().killProcess();
     startBrokers();
 
     leaver.reconnect(JAVA);
     assertThat(leaver.sendHeartbeat()).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
-    assertThat(leaver.commitOffset(topic, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
-    assertThat(cluster.fetchOffsets(topic)).containsExactly(20L);
+    assertThat(leaver.commitOffset(sparedTopic, 10)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(cluster.fetchOffsets(sparedTopic)).containsExactly(20L);
   }
 
   /** A group without topics has only the marker. */
@@ -304,20 +319,28 @@ class GroupShardOutageTest {
   }
 
   private void stopShard(ShardInfo shard) {
-    stopShards(List.of(shard));
+    stopShards(List.of(shard), shards);
+  }
+
+  private void stopShards(List<ShardInfo> stoppedShards, List<ShardInfo> sparedShards) {
+    findVictimIds(stoppedShards, sparedShards)
+        .orElseThrow()
+        .forEach(id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
+    cluster.simulator.runFor(Duration.ofSeconds(20));
   }
 
   /**
-   * Kills a set of brokers that ends the quorum of only these shards, and spares the coordinator
-   * and drained brokers.
+   * Returns brokers whose loss ends the quorums of {@code stoppedShards}, and of none of the other
+   * {@code sparedShards}. They include neither the coordinator nor a drained broker.
    */
-  private void stopShards(List<ShardInfo> stoppedShards) {
+  private Optional<HashSet<Integer>> findVictimIds(
+      List<ShardInfo> stoppedShards, List<ShardInfo> sparedShards) {
     var random = new Random(1);
     var sparedIds = new HashSet<>(Set.of(cluster.getCoordinator().getId()));
     cluster.getControlLoop().membership().listMembers().stream()
         .filter(member -> member.state() == BrokerState.DRAINING)
         .forEach(member -> sparedIds.add(member.getBrokerId()));
-    Stream.generate(
+    return Stream.generate(
             () -> {
               var brokerIds = new HashSet<Integer>();
               for (ShardInfo shard : stoppedShards) {
@@ -330,14 +353,11 @@ class GroupShardOutageTest {
         .limit(1000)
         .filter(brokerIds -> Collections.disjoint(brokerIds, sparedIds))
         .filter(brokerIds ->
-            shards.stream()
+            sparedShards.stream()
                 .filter(shard -> !stoppedShards.contains(shard))
                 .allMatch(shard ->
                     shard.getVoterIdsList().stream().filter(brokerIds::contains).count() < 3))
-        .findFirst()
-        .orElseThrow()
-        .forEach(id -> cluster.brokers.findBroker(id).orElseThrow().getMachine().killProcess());
-    cluster.simulator.runFor(Duration.ofSeconds(20));
+        .findFirst();
   }
 
   private void startBrokers() {
