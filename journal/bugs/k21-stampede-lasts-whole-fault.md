@@ -14,6 +14,8 @@ waiting clients also keep the surviving replica busy. The scenario avoids the la
 
 **Failed attempts:** Rejected on paper: committing on all three replicas makes every slow follower a stall. Keeping replicas off the shard's leader changes only which pair stalls a range, and is impossible on three brokers.
 
+A [later look](../stampede.md#a-paused-quorum) found no other fix, and only reduced the load of the waiting clients.
+
 **Cost:** None.
 
 **Test:** `SharedBrokerOutageTest.appendsWhileRangeLeaderAndShardLeaderArePaused` is marked as expected to fail. It shows the wait with one client, and not the
