@@ -112,12 +112,8 @@ class RelayTest {
   void leavesDrainingRelayAlthoughRequestsNeverPause() {
     var cluster = new MetadataCluster(1, 12, 1, SETTINGS);
     TestBroker relay = findRelays(cluster).getFirst();
-    for (TestBroker broker : cluster.brokers) {
-      for (int index = 0; index < 8; index++) {
-        repeatLookup(broker, "topic" + index);
-        cluster.simulator.runFor(Duration.ofNanos(170_000));
-      }
-    }
+    cluster.simulator.getNetwork().setLatency(Duration.ofMillis(20), Duration.ofMillis(20));
+    cluster.brokers.forEach(RelayTest::startLookups);
     relay
         .environment
         .eventLoop()
@@ -144,9 +140,17 @@ class RelayTest {
     assertThat(findRelays(cluster)).contains(cluster.brokers.get(relayId));
   }
 
-  private static void repeatLookup(TestBroker broker, String topicName) {
-    broker.router.submitOperation(
-        Operations.createLookup(topicName), TIMEOUT_NANOS, _ -> repeatLookup(broker, topicName));
+  private static void startLookups(TestBroker broker) {
+    broker
+        .environment
+        .eventLoop()
+        .scheduleRepeating(
+            Duration.ofMillis(25).toNanos(),
+            () ->
+                broker.router.submitOperation(
+                    Operations.createLookup("t" + broker.environment.random().nextInt(1000)),
+                    TIMEOUT_NANOS,
+                    _ -> {}));
   }
 
   private static long countRelayedOperations(TestBroker broker) {
