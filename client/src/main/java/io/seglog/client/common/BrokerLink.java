@@ -181,6 +181,13 @@ public class BrokerLink {
     return batcher.beginEntry();
   }
 
+  /** Sends the open frame, so that the next entry starts another. */
+  protected final void endFrame() {
+    if (batcher != null) {
+      batcher.sendFrame();
+    }
+  }
+
   /** Returns whether {@link #beginEntry} would add to a frame that already has entries. */
   public final boolean hasOpenFrame() {
     return batcher != null && batcher.getAllocatedBytes() > 0;

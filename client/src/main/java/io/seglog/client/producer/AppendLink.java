@@ -29,6 +29,9 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   /** With fewer batches in flight, too few records would share a frame to justify their delay. */
   private static final int MIN_PACED_BATCH_COUNT = 16;
 
+  /** A broker can leave a frame in its socket, but not a part of one. Paced rounds are large. */
+  private static final int MAX_FRAME_BATCH_COUNT = 128;
+
   private final List<@Nullable PendingBatch> batchesBySlot = new ArrayList<>();
   private final Set<RangeWriter> blockedRanges = new LinkedHashSet<>();
   private final Map<TopicId, TopicRoutes> routesByTopicId;
@@ -36,6 +39,7 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   private FramePacer pacer = new FramePacer();
   private @Nullable Cancellable pacingTimer;
   private long frameNanos;
+  private int frameBatchCount;
   private int[] freeSlots = new int[4];
   private int freeSlotCount;
 
@@ -60,12 +64,17 @@ final class AppendLink extends BrokerLink implements AppendFrames.ReplyHandler {
   /** Returns the frame to which the caller must write {@code batch}. */
   ByteBuf beginAppend(PendingBatch batch, RangeRoute route) {
     if (!hasOpenFrame()) {
+      frameBatchCount = 0;
       frameNanos = getNanoTime();
       // Frames of full batches would otherwise postpone the waiting ranges indefinitely.
       if (pacingTimer == null) {
         pacer.recordFrame(frameNanos);
       }
+    } else if (frameBatchCount == MAX_FRAME_BATCH_COUNT) {
+      frameBatchCount = 0;
+      endFrame();
     }
+    frameBatchCount++;
     batch.sendNanos = frameNanos;
     int slot = batchesBySlot.size();
     if (freeSlotCount == 0) {
