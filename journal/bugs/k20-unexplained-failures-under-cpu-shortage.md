@@ -4,6 +4,9 @@
 
 **Status in 0.4:** A group also keeps its members if that broker is declared dead, since they are [in a shard](../group-state-in-shards.md). The other symptoms are a [known issue](../../docs/known-issues.md#every-client).
 
+**Status in 0.5:** Two causes of the falling goodput are found and fixed: starved compilers, and false timeouts of clients behind long loop iterations. [overload.md](../overload.md) has them, and `GoodputTest` shows the second.
+Whether they caused the original runs is unknown.
+
 **Found by:** the project's own journal and test runs, and again by `dev/check-group-moves` on a busy host.
 
 **Symptom:** Goodput fell from 129,000 to 5,000 records/s with 355 recoveries. Groups were lost in moves to a broker that had just started (GRP-4). A search by time
