@@ -333,14 +333,14 @@ class GroupShardOutageTest {
    * Returns brokers whose loss ends the quorums of {@code stoppedShards}, and of none of the other
    * {@code sparedShards}. They include neither the coordinator nor a drained broker.
    */
-  private Optional<HashSet<Integer>> findVictimIds(
+  private Optional<Set<Integer>> findVictimIds(
       List<ShardInfo> stoppedShards, List<ShardInfo> sparedShards) {
     var random = new Random(1);
     var sparedIds = new HashSet<>(Set.of(cluster.getCoordinator().getId()));
     cluster.getControlLoop().membership().listMembers().stream()
         .filter(member -> member.state() == BrokerState.DRAINING)
         .forEach(member -> sparedIds.add(member.getBrokerId()));
-    return Stream.generate(
+    return Stream.<Set<Integer>>generate(
             () -> {
               var brokerIds = new HashSet<Integer>();
               for (ShardInfo shard : stoppedShards) {
