@@ -23,7 +23,7 @@ The bootstrap core saturates, which it does not at 1,000 brokers, and equal runs
 
 ## Result
 
-Three runs each, alternating, of 0.4's successor before these changes and after them. The newer build also has the other changes of those two hours.
+Three runs each, alternating, of 469efa50 and of 5a50de9f. The newer build also has the other changes of those two hours.
 
 | | Native, before | After | Kafka, before | After |
 |---|---|---|---|---|
@@ -41,7 +41,7 @@ The first pair of runs shows no gain in time. At 1,000 brokers, one run with the
 | A connection that waits to be accepted is kept when the old leader returns. | In `SubstituteLinkTest`, one append is sent instead of two. | If only the path to that follower fails after the TCP handshake, the client waits up to 8 s although its leader is back. |
 | A reply shares the write of its broker announcements. | 2 writes per client became 1. | None |
 | The connecting side ends the TCP handshake with its first bytes. | 0.5 to 0.9 packets fewer per connection. No test covers it. | A connection that sends nothing is accepted up to 200 ms later. |
-| The accept batch, 32 to 512, follows the iteration time. | With 128, a cold loop was silent for 500 ms, and its followers took over in 2 of 7 runs. That became rare, but was seen once more. | Other traffic of that loop sees iterations of 100 ms. |
+| The accept batch, 32 to 512, follows the iteration time. | With 128, a cold loop was silent for 500 ms, and its followers took over in 2 of 5 runs. That became rare, but was seen once more. | Other traffic of that loop sees iterations of 100 ms. |
 | After a collapse of the accept queue, the listen backlog follows the admission rate. | **Not shown by itself:** 15.6 and 12.4 s with a fixed limit, 15.8 and 7.9 s without. Its reason is the run at 1,000 brokers above, whose collapse one host did not reproduce. | Excess attempts, also those of brokers on the native port, wait for a SYN retransmission. |
 | A new Kafka connection uses an id that its leader looked up within 5 s, and submits the batch again if that is deleted. | 100 connections make under 10 shard reads instead of 100. Abandoned requests fell from 2,865 to 0, and the time from 7.8 s to 7.4, 5.3 and 4.6 s. | One copy of the first batches. A leader that has missed the deletion of a recreated topic can give a retriable error, which the lookup avoided. |
 | Metadata requests that await a successor share one lookup per 50 ms. | 100 requests make under 300 lookups instead of 2,674. | None |
