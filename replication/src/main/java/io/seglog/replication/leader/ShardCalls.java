@@ -70,10 +70,13 @@ final class ShardCalls {
           operation.setDeferrable(deferrable),
           timeoutNanos,
           result -> {
-            getActivity(rangeId)
-                .latency
-                .recordOperation(
-                    deferrable ? deferrableBaseline : urgentBaseline, startNanos, getNanoTime());
+            // A failure shows an outage, whose end starts the skipped rolls at once.
+            if (result.isSuccess()) {
+              getActivity(rangeId)
+                  .latency
+                  .recordOperation(
+                      deferrable ? deferrableBaseline : urgentBaseline, startNanos, getNanoTime());
+            }
             boolean isLastCopy = deferrable == operation.getDeferrable();
             if (!isDone && (result.isSuccess() || isLastCopy)) {
               isDone = true;
