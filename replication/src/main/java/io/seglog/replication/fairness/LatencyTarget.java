@@ -21,8 +21,10 @@ final class LatencyTarget {
   /** Keeps five sixths of the capacity. */
   private static final double TARGET_PER_FIXED_LATENCY = 6;
 
-  /** Three times the model's slope, because the capacity is a low estimate. */
+  /** The capacity is a low estimate, which understates small fixed shares the most. */
   private static final double MULTIPLE_PER_FIXED_SHARE = 3 * TARGET_PER_FIXED_LATENCY;
+
+  private static final double MAX_RAISED_MULTIPLE = 3;
 
   /** One pass of sorting can disturb all the probes of two seconds. */
   private static final long PROBE_LIFETIME_NANOS = MILLISECONDS.toNanos(4500);
@@ -50,7 +52,9 @@ final class LatencyTarget {
     double fixedShare = capacity > baseProbe.rate() ? 1 - baseProbe.rate() / capacity : 0;
     double excessShare = fixedShare - 1 / TARGET_PER_FIXED_LATENCY;
     double multiple =
-        Math.clamp(1 + MULTIPLE_PER_FIXED_SHARE * excessShare, 1, TARGET_PER_FIXED_LATENCY);
+        Math.max(
+            TARGET_PER_FIXED_LATENCY * fixedShare,
+            Math.clamp(1 + MULTIPLE_PER_FIXED_SHARE * excessShare, 1, MAX_RAISED_MULTIPLE));
     return Math.max(MIN_TARGET_NANOS, (long) (multiple * (double) baseProbe.latencyNanos()));
   }
 
