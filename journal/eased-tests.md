@@ -104,3 +104,26 @@ A last model-run review, by a reader that made none of these changes. The restor
 | 400004e0 | The cases of `BEGIN` and of ambiguous numbers are deleted, two late batches use version 2, and a version 1 batch is accepted after a gap | **Follows the design.** `Version1NumberTest` has the late additions and batches of version 1. The cases with a gap still require that aborted records stay hidden. |
 | 870a319d | `LoginDuringOutageTest` admits the files' users only with a second shard or after a recovery | **Stricter in refusals, and weaker in availability,** with the behavior. Old disks alone must no longer admit anyone. |
 | b8203710, df76ad41, 0e43251c, e827bc29 | Tests use the new split, the product's own methods, or shared fixtures | **As strict.** Loads and assertions are unchanged. |
+
+## Changes since 469efa50
+
+This is the model-run review of each changed existing test, by a reader that made none of the changes. Nobody else has reviewed the restored cases.
+
+| Change | Verdict |
+|---|---|
+| `ShardOutageClientsTest.refusesCommitRetryablyWhileRebalanceWouldLosePosition` commits offset 0 instead of 1 | **Hid a new bug; fe09361e is reverted,** which restores the old case. The commit of 1 was finally refused, but offset 1 was stored after the outage. An `earliest` member that commits before it processes would have skipped the earlier record. |
+| `TransactionRecoveryTest.keepsCommitWithoutMarkerThatOnlyTwoRecoveredAcceptorsHad` is the new expected failure | **Showed nothing; repaired.** Its setup threw `NoSuchElementException` before any recovery. Now only the last assertion may fail, and it does at seeds 1 to 12, where the committed transaction is open again. |
+| Its `keepsCommitThatOnlyTwoRecoveredAcceptorsHad` writes after the kills | **Narrower, and enforced now.** The old order passes at seed 1, but the seed decides whether a marker exists. The two cases cover both. |
+| `GroupListingTest` accepts one retryable refusal after a crash | **Weaker, since the old test was wrong; tightened.** It required all brokers to learn of a death at once, although one that only suspects it refuses by design. Only such a broker may now refuse, and it must answer after 100 ms instead of 1 s. Seeds 1 to 12 pass. |
+| `GroupShardOutageTest.restoresNoMemberThatLeftDuringOutage` lets further shards stop | **As strict; tightened.** No set of victims existed for the old setup. It again requires that the topic is off the marker's shard, and that this shard stops only in its own case. |
+| `IdleProducerOutageTest` selects a second topic without a replica on the paused voters | **As strict.** In the failed run, that topic had lost its leader, a follower and its shard, so no append was promised. |
+| `ForwardOrderGuardTest` answers its batch, and has a pending one instead of endless commits | **Follows the fix; lost a case; restored** as `delaysAppendWhileResponsesContinue`. |
+| `ProducerCoreTest` requires that no lookup after an unanswered one is deferrable | **Follows the design.** The check of a lookup after three idle minutes was lost, and is **restored**. |
+| `RecoveryEvidenceTest.revivesNoTopicThatWasDeletedAfterBackup` waits 1 s after the deletion | **Weaker without need; restored** as `revivesNoTopicThatWasDeletedRightBeforeLossOfShard`, which passes at seeds 1 to 12. |
+| `RequestFuzzTest` addresses every shard | **Stricter.** More operations reach a state machine, which found a bug. The removed message type no longer exists. |
+| `RelayTest.keepsRelayWhileShardElectsLeader` searches for a seed | **As strict.** The search tests only the old precondition, before the fault. |
+| `DataDamageTest` waits 6 s for the recovered sector | **Later, but stricter.** The old expected failure let no time pass. The records are now read too, also across restarts. |
+| `ShardRecoveryTest` and `RecoveryEvidenceTest` delete the topic logs, and `ShardBackupCommandTest` requires the real name | **As strict, and stricter.** The deletion keeps the unnamed topics that their assertions check. |
+| `WarmUpTest` expects a warm-up with security or one core | **Follows the design.** It now requires that the secured warm-up refuses other clients. No test checks that `BrokerMain` selects it. |
+| `IdleLinkTest` expects 1,200 frames instead of 1,400, from 2 s later | **Stricter,** apart from those 2 s. |
+| `OpenTransactionTest`, `FailoverCostTest`, `ScenarioCommandTest`, and tests that follow a changed signature | **Stricter or unchanged.** They only lose an expected failure, or gain assertions or arguments. |

@@ -112,6 +112,12 @@ class ProducerCoreTest {
     awaitResults();
 
     assertThat(cluster.operations).hasSizeGreaterThan(1).noneMatch(each -> each.getDeferrable());
+
+    cluster.simulator.runFor(Duration.ofMinutes(3));
+    sendAndAwait();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.operations.getLast().getDeferrable()).isFalse();
   }
 
   @Test

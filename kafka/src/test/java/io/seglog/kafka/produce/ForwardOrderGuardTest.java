@@ -47,6 +47,27 @@ class ForwardOrderGuardTest {
     assertThat(guard.findBacklog(RANGE_ID, WRITER_KEY)).isNull();
   }
 
+  /** One batch is answered every 100 ms, and the idle timeout starts at the last response. */
+  @ParameterizedTest
+  @CsvSource({"10, 1300", "300, 20000"})
+  void delaysAppendWhileResponsesContinue(int batchCount, long expectedDelayMillis) {
+    ForwardOrderGuard.Backlog backlog = guard.recordForwardedBatch(RANGE_ID, WRITER_KEY, 0);
+    for (int count = 1; count < batchCount; count++) {
+      var _ = guard.recordForwardedBatch(RANGE_ID, WRITER_KEY, 0);
+    }
+    long startNanos = simulator.getNanoTime();
+    backlog.delayAppend(() -> appendedIndexes.add(0));
+
+    for (int count = 0; count < batchCount && appendedIndexes.isEmpty(); count++) {
+      simulator.runFor(Duration.ofMillis(100));
+      backlog.recordResponse();
+    }
+    simulator.runUntil(() -> !appendedIndexes.isEmpty(), Duration.ofSeconds(30));
+
+    assertThat(Duration.ofNanos(simulator.getNanoTime() - startNanos).toMillis())
+        .isBetween(expectedDelayMillis, expectedDelayMillis + 100);
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 7, true", "1, 7, false", "0, 8, false"})
   void delaysOnlySameWriterAndRange(int rangeIndex, long writerKey, boolean isDelayed) {

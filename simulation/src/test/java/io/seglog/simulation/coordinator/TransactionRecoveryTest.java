@@ -3,6 +3,7 @@ package io.seglog.simulation.coordinator;
 import static io.seglog.simulation.coordinator.WireProducer.startProducer;
 import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.seglog.client.admin.TopicDescription;
 import io.seglog.client.common.TopicRange;
@@ -28,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Transactions across the recovery of shards from backups that predate their outcomes. */
 class TransactionRecoveryTest {
@@ -150,7 +152,9 @@ class TransactionRecoveryTest {
   }
 
   @Test
-  @ExpectedToFail("no remaining disk tells a commit without a marker from none")
+  @ExpectedToFail(
+      value = "no remaining disk tells a commit without a marker from none",
+      withExceptions = MultipleFailuresError.class)
   void keepsCommitWithoutMarkerThatOnlyTwoRecoveredAcceptorsHad() {
     WireProducer producer = startProducer(cluster, "id", Protocol.VERSION_2);
     TransactionKey key = producer.getFirstTransaction();
@@ -159,13 +163,19 @@ class TransactionRecoveryTest {
     sendValues(producer, "committed");
     // This is a commit whose notice is lost.
     cluster.changeRecord(producer.id, record -> record.setCurrentNumber(key.getNumber() + 1));
+    assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED);
+    // With a quorum of acceptors after the restart, the range would get its marker.
+    List<SimulatedBroker> lostVoters = listVotersOfBackups(backups);
     List<SimulatedBroker> brokers = cluster.shards.cluster.getBrokers();
     brokers.forEach(broker -> broker.getMachine().killProcess());
+    RaftFileLoss.destroyRaftFiles(lostVoters);
     brokers.forEach(SimulatedBroker::startIfStopped);
+    cluster.shards.runSeconds(5);
 
     recoverShards(backups);
 
-    assertThat(cluster.resolveOutcome(key)).isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED);
+    TransactionOutcome outcome = cluster.resolveOutcome(key);
+    assertAll(() -> assertThat(outcome).isEqualTo(TransactionOutcome.TRANSACTION_COMMITTED));
   }
 
   /** The new producer's fence is the first use of the register after the recovery. */
@@ -247,11 +257,7 @@ class TransactionRecoveryTest {
 
   /** Destroys the Raft files of all voters of the shards at once. */
   private List<ShardGeneration> recoverShards(ShardBackup... backups) {
-    RaftFileLoss.destroyRaftFiles(
-        Stream.of(backups)
-            .flatMap(backup -> listVoters(getShard(backup.header().getShardId())))
-            .distinct()
-            .toList());
+    RaftFileLoss.destroyRaftFiles(listVotersOfBackups(backups));
     cluster.shards.runSeconds(5);
     List<ShardGeneration> generations =
         Stream.of(backups)
@@ -259,6 +265,13 @@ class TransactionRecoveryTest {
             .toList();
     cluster.shards.awaitHealth();
     return generations;
+  }
+
+  private List<SimulatedBroker> listVotersOfBackups(ShardBackup... backups) {
+    return Stream.of(backups)
+        .flatMap(backup -> listVoters(getShard(backup.header().getShardId())))
+        .distinct()
+        .toList();
   }
 
   private Stream<SimulatedBroker> listVoters(ShardInfo shard) {

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seglog.membership.Membership;
 import io.seglog.protocol.message.BrokerState;
+import io.seglog.protocol.message.Liveness;
 import io.seglog.simulation.SimulatedKafkaClient;
 import io.seglog.simulation.cluster.SimulatedBroker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -25,6 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GroupListingTest {
   private static final String TOPIC = "clicks";
   private static final String STABLE_GROUP = GroupCluster.GROUP + " Stable";
+  private static final Duration JAVA_RETRY_BACKOFF = Duration.ofMillis(100);
 
   private final GroupCluster cluster = new GroupCluster(5);
 
@@ -101,16 +102,15 @@ class GroupListingTest {
     assertThat(groups).containsOnly(STABLE_GROUP);
   }
 
-  /** Only a broker that has not yet declared {@code crashed} dead may make the client retry. */
+  /** Only a broker that suspects {@code crashed} may refuse, and only until Java's first retry. */
   private List<String> listGroupsAfterCrash(SimulatedBroker broker, SimulatedBroker crashed) {
     Membership membership = broker.findMembership().orElseThrow();
-    BooleanSupplier isDead = () -> requireNonNull(membership.findMember(crashed.getId())).isDead();
-    if (!isDead.getAsBoolean()) {
+    if (requireNonNull(membership.findMember(crashed.getId())).liveness() == Liveness.SUSPECT) {
       ListGroupsResponseData response = requestListing(broker, JAVA);
       if (Errors.forCode(response.errorCode()) != Errors.COORDINATOR_LOAD_IN_PROGRESS) {
         return formatGroups(response);
       }
-      cluster.simulator.runUntil(isDead, Duration.ofSeconds(1));
+      cluster.simulator.runFor(JAVA_RETRY_BACKOFF);
     }
     return listGroups(broker, JAVA);
   }

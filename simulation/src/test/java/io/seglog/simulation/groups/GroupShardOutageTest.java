@@ -209,9 +209,11 @@ class GroupShardOutageTest {
             .filter(shard -> !stoppedShards.contains(shard))
             .filter(shard -> findVictimIds(stoppedShards, List.of(shard)).isPresent())
             .toList();
+    assertThat(sparedShards.contains(markerShard)).isEqualTo(!isMarkerShardDown);
     String sparedTopic =
         IntStream.range(0, 100)
             .mapToObj(index -> cluster.createTopic("spared-" + index, 4))
+            .filter(info -> info.getShardId() != markerShard.getShardId())
             .filter(info -> sparedShards.contains(shards.get(info.getShardId())))
             .findFirst()
             .orElseThrow()

@@ -221,6 +221,18 @@ class RecoveryEvidenceTest {
     assertThat(fixture.listTopics()).isEmpty();
   }
 
+  @Test
+  void revivesNoTopicThatWasDeletedRightBeforeLossOfShard() {
+    var fixture = new RecoveryFixture(SEED, 3);
+    fixture.createTopic(TOPIC, 1, Map.of());
+    ShardBackup backup = ShardBackup.readBackup(fixture.simulator, fixture.admin, 0);
+    fixture.<Empty>requireSuccess(callback -> fixture.admin.deleteTopic(TOPIC, callback));
+
+    recoverFromBackup(fixture, backup);
+
+    assertThat(fixture.listTopics()).isEmpty();
+  }
+
   /** A Kafka consumer whose leader epoch is below the first epoch starts the successor again. */
   @ParameterizedTest
   @ValueSource(ints = {0, 3})
