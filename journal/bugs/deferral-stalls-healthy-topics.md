@@ -1,6 +1,6 @@
 # A deferred rebalance stalled healthy topics
 
-**Status:** fixed for cooperative members, and for eager ones that try to commit; open for an eager member's range without new records or without commits
+**Status:** fixed for cooperative members; open for eager ones
 
 **Found by:** reading the cost of [the deferral](rebalance-in-shard-outage-skips-latest.md), which breaks G4.
 
@@ -13,22 +13,14 @@
 | Case | Change | Test in `ShardOutageClientsTest` |
 |---|---|---|
 | The owner is cooperative, and keeps its position while it joins | No deferral. `RetainedRangePinner` leaves the range with it, since the leader's assignor might move it. | `rebalancesCooperativeGroupAndLeavesUnknownPositionWithItsOwner` |
-| No remaining member owns a range without a position | No deferral | `rebalancesAfterLeaveOfOnlyOwnerOfUnknownPosition` |
-| The owner has tried to commit the range in the outage | `ResumeOffsets` keeps the range's end at its assignment. A refused commit at or beyond it shows that the member needs nothing before it, under any policy. That end is stored with the members, and committed when the shard returns. | `rebalancesAndResumesRangeOnceItsOwnerHasTriedToCommitBeyondEarlierRecords`, `replacesNoCommitByResumeOffset` |
-
-The last one also keeps the position if the owner then joins again by itself, or leaves the range to another member.
-
-`refusesCommitRetryablyWhileRebalanceWouldLosePosition` committed the range's end, which now reveals the position. It commits an earlier offset, and asserts the same.
-
-**Cost:** One read of the end per non-empty range without a position, when a Kafka member first fetches its offsets. An `earliest` member that commits before it processes, and whose first commit of a range covers all earlier records and meets the outage,
-does not get those earlier records again if it then loses the range. A coordinator that takes over in the outage has no ends, and defers as before.
 
 ## Failed attempts
 
-An eager member drops its positions, so it needs the first record under `earliest`, and the old end under `latest`. For a range that it has not tried to commit, both send the same requests to the coordinator.
+An eager member drops its positions, so it needs the first record under `earliest`, and the old end under `latest`. Both send the same requests to the coordinator.
 
 | Option | Result |
 |---|---|
+| Take a refused commit at or beyond the range's end at its assignment as proof that the member needs nothing before it, and store that end (fe09361e) | Undone after the model-run review of changed tests. The commit was finally refused, yet its offset was stored, so an `earliest` member that commits before it processes skipped records. |
 | Return an out-of-range offset that encodes the old end. The member's fetch then marks its own connection, on which its ListOffsets reveals the policy. | It guesses nothing, but librdkafka commits only offsets above the one that it has fetched. With 2^62 as the committed offset, librdkafka 2.0.2 reset, read 10 records and committed none of them. `committed()` would also show that number to applications. |
 | Answer the member's ListOffsets with the old end, by its host and client id | Not built. It guesses, and gives other clients a wrong end. |
 | Use the refused offset itself | Not built. A `latest` member that commits before it processes would lose that batch. |

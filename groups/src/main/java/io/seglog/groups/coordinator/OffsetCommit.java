@@ -189,9 +189,6 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
                   .orElse(0)));
       return;
     }
-    if (topic.isShardUnavailable() && isPlainCommitOfKafkaReader(topic)) {
-      topic.recordRefusedCommit(offsets);
-    }
     Result<OpenTopic> open = topic.getState().toResult();
     Result<List<CommittedOffset>> result =
         open.flatMap(current -> admitOffsets(topic, commitNumber, current.topic(), offsets));
@@ -238,25 +235,6 @@ record OffsetCommit(CoordinatorContext context, HostedGroup group, GroupCommitRe
     } else {
       callback.accept(Result.ofFailure(result.getFailure()));
     }
-  }
-
-  /** The offsets of a refused transaction, and those of a deleted topic, show no position. */
-  private boolean isPlainCommitOfKafkaReader(TrackedTopic topic) {
-    return request.hasMember()
-        && !request.hasTransaction()
-        && !group.isDiscarded()
-        && group
-            .getMembers()
-            .findMember(request.getMember().getMemberId())
-            .filter(member ->
-                member.assignmentHistory == null
-                    ? member.hasClassicAssignment && !member.deletedTopics.contains(topic.getName())
-                    : topic
-                        .getGate()
-                        .findTopic()
-                        .filter(member.assignmentHistory::containsPredecessor)
-                        .isEmpty())
-            .isPresent();
   }
 
   /**

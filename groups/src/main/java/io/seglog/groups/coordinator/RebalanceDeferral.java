@@ -74,10 +74,7 @@ final class RebalanceDeferral {
     Map<String, BitSet> ownedRangesByTopic = collectOwnedRanges(_ -> true);
     var subscribedNames = new HashSet<>(group.getMembers().listSubscribedTopics());
     subscribedNames.addAll(joinTopics);
-    return unavailableNames.stream()
-            .anyMatch(name ->
-                eagerRangesByTopic.getOrDefault(name, new BitSet()).stream()
-                    .anyMatch(group.getTopics().trackTopic(name)::hasUnknownPosition))
+    return unavailableNames.stream().anyMatch(eagerRangesByTopic::containsKey)
         && subscribedNames.stream()
             .flatMap(name -> group.getTopics().findTopic(name).stream())
             .noneMatch(topic ->

@@ -48,7 +48,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   private final TopicResolver resolver;
   private final AssignmentGate gate = new AssignmentGate();
   private final InitialRangeCount initialRangeCount = new InitialRangeCount();
-  private final ResumeOffsets resumeOffsets;
   private @Nullable SessionState current;
   private long lastCommitNumber;
   private int unusedTickCount;
@@ -65,7 +64,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     this.context = context;
     this.group = group;
     this.name = name;
-    resumeOffsets = new ResumeOffsets(context.shards()::readEndOffset);
     resolver =
         new TopicResolver(
             context.getEventLoop(), context.shards().metadata(), name, group.getMemory(), this);
@@ -110,26 +108,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
 
   boolean hasUnknownPosition() {
     return hasUnknownPosition;
-  }
-
-  /**
-   * Returns whether the owner of a range would lose its position in a rebalance. A successor
-   * without a session assumes that of each range without a resume offset.
-   */
-  boolean hasUnknownPosition(int rangeIndex) {
-    return hasUnknownPosition
-        && !resumeOffsets.getOffsets().containsKey(rangeIndex)
-        && findSession().filter(session -> session.hasPosition(rangeIndex)).isEmpty();
-  }
-
-  /** Call this if the shard's outage has refused a member's commit outside a transaction. */
-  void recordRefusedCommit(TopicOffsets offsets) {
-    if (current != null
-        && (!offsets.hasTopicId() || isCurrentTopic(offsets.getTopicId()))
-        && resumeOffsets.recordRefusedCommit(
-            offsets.getOffsetsList(), current.writer().getSession())) {
-      group.onStateChange();
-    }
   }
 
   /**
@@ -181,8 +159,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
         requireRebalance();
       }
       callback.accept(getState().toResult().flatMap(_ -> Result.DONE));
-    } else if (current != null && !resumeOffsets.getOffsets().isEmpty()) {
-      commitResumeOffsets(current.writer(), callback);
     } else if (current != null) {
       current.writer().awaitWrites(callback);
     } else {
@@ -258,7 +234,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     if (current != null
         && current.starts().hasUnknownPosition(getRangeCount()) != hasUnknownPosition) {
       hasUnknownPosition = !hasUnknownPosition;
-      updateEndOffsets();
       group.onStateChange();
     }
   }
@@ -267,7 +242,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   int countTick(boolean isUsed) {
     if (current != null && getState() instanceof TopicState.Open) {
       current.expiry().countTick(current.starts().areAllRangesStarted(getRangeCount()));
-      updateEndOffsets();
     }
     unusedTickCount = isUsed ? 0 : unusedTickCount + 1;
     return unusedTickCount;
@@ -279,8 +253,7 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
         StoredTopic.newBuilder()
             .setIsUnassignable(gate.getAction() == AssignmentGate.Action.REVOKE)
             .setAwaitsRecreation(gate.hasRecreationReport())
-            .setHasUnknownPosition(hasUnknownPosition)
-            .putAllResumeOffsetsByIndex(resumeOffsets.getOffsets());
+            .setHasUnknownPosition(hasUnknownPosition);
     stored.getSummaryBuilder().setName(name);
     gate.findTopic()
         .ifPresent(topic ->
@@ -296,7 +269,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     gate.setAwaitsRecreation(stored.getAwaitsRecreation());
     if (stored.getSummary().hasTopicId()) {
       hasUnknownPosition = stored.getHasUnknownPosition();
-      resumeOffsets.restoreOffsets(stored.getResumeOffsetsByIndexMap());
       lastRangeCount = stored.getSummary().getRangeCount();
       resolver.reserveMemory(lastRangeCount);
       if (stored.getIsUnassignable()) {
@@ -319,7 +291,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
   }
 
   void close() {
-    resumeOffsets.clearEndOffsets();
     closeSession();
     gate.updateState(new TopicState.Closed());
     resolver.close();
@@ -430,32 +401,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
     storeMemberPresence();
     storeInitialRangeCount();
     updateReaders();
-    if (!resumeOffsets.getOffsets().isEmpty()) {
-      commitResumeOffsets(current.writer(), _ -> {});
-    }
-  }
-
-  private void updateEndOffsets() {
-    if (!hasUnknownPosition) {
-      resumeOffsets.clearEndOffsets();
-    } else if (current != null && getState() instanceof TopicState.Open) {
-      resumeOffsets.readEndOffsets(current.writer().getSession(), getRangeCount());
-    }
-  }
-
-  private void commitResumeOffsets(OffsetWriter writer, Consumer<Result<Empty>> callback) {
-    StartChange change = resumeOffsets.createChange();
-    writer.commitOffsets(
-        List.of(),
-        List.of(change),
-        result -> {
-          if (result.isSuccess()) {
-            resumeOffsets.confirmChange(change);
-            checkPositions();
-            group.onStateChange();
-          }
-          callback.accept(result);
-        });
   }
 
   private void storeInitialRangeCount() {
@@ -486,7 +431,6 @@ final class TrackedTopic implements TopicResolver.Owner, OffsetWriter.Owner, Sta
       gate.setAwaitsRecreation(true);
     }
     hasUnknownPosition = false;
-    resumeOffsets.clearAll();
     closeSession();
   }
 

@@ -224,13 +224,6 @@ public final class OffsetSession {
     return starts.hasResetMarker() || starts.coversOtherRanges(committedRanges, rangeCount);
   }
 
-  /** As {@link #hasAllPositions}, for one range. */
-  public boolean hasPosition(int rangeIndex) {
-    return starts.hasResetMarker()
-        || committedRanges.get(rangeIndex)
-        || starts.hasStart(rangeIndex);
-  }
-
   /** Returns whether a range without an offset has an {@code OBSERVED} start. */
   public boolean hasUncommittedStarts() {
     return starts.hasStartOutside(committedRanges);

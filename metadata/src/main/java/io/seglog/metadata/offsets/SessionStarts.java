@@ -39,10 +39,6 @@ public final class SessionStarts {
     return !observedRanges.isEmpty();
   }
 
-  boolean hasStart(int rangeIndex) {
-    return observedRanges.get(rangeIndex);
-  }
-
   boolean coversOtherRanges(BitSet committedRanges, int rangeCount) {
     int index = committedRanges.nextClearBit(0);
     while (index < rangeCount && observedRanges.get(index)) {

@@ -398,8 +398,7 @@ class ShardOutageClientsTest {
     }
 
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-    // Offset 0 precedes the earlier record, so it gives the range no resume offset.
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 0))
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1))
         .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
     assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
 
@@ -408,7 +407,7 @@ class ShardOutageClientsTest {
     ClassicMember newMember = createMember(JAVA);
     newMember.client.sendRequest(newMember.createJoin(), 5);
     cluster.simulator.runFor(Duration.ofSeconds(1));
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 0))
+    assertThat(member.commitOffset(AFFECTED_TOPIC, 1))
         .isEqualTo(
             isInAffectedTopic ? Errors.COORDINATOR_LOAD_IN_PROGRESS : Errors.REBALANCE_IN_PROGRESS);
   }
@@ -476,92 +475,6 @@ class ShardOutageClientsTest {
     } else {
       assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
     }
-  }
-
-  /** The range ended at 2 when it was assigned. The records of the refused commit come again. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void rebalancesAndResumesRangeOnceItsOwnerHasTriedToCommitBeyondEarlierRecords(
-      boolean movesCoordinator) {
-    cluster.appendRecords(AFFECTED_TOPIC, 0, 2);
-    ClassicMember member = startMember("librdkafka");
-    assertThat(member.commitOffset(healthyTopic, 0)).isEqualTo(Errors.NONE);
-    cluster.simulator.runFor(Duration.ofSeconds(1));
-    cluster.appendRecords(AFFECTED_TOPIC, 0, 3);
-    stopShard();
-    ClassicMember newMember = createMember("librdkafka");
-    newMember.client.sendRequest(newMember.createJoin(), 5);
-    cluster.simulator.runFor(Duration.ofSeconds(1));
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 1))
-        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    assertThat(member.sendHeartbeat()).as("within the earlier records").isEqualTo(Errors.NONE);
-
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 4)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-
-    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
-    member.joinGroup();
-    newMember.awaitJoin();
-    assertThat(decodeAssignment(member.syncGroup(encodeAssignment(ByteBuffer.allocate(0)))))
-        .containsExactly(new TopicPartition(healthyTopic, 0));
-    newMember.syncGroup(Map.of());
-    if (movesCoordinator) {
-      cluster.drainCoordinator();
-      member.reconnect("librdkafka");
-      assertThat(member.sendHeartbeat()).isEqualTo(Errors.NONE);
-    }
-    restartShard();
-    assertThat(ClassicMember.fetchOffset(member.client, AFFECTED_TOPIC, 5)).isEqualTo(2);
-  }
-
-  @Test
-  void replacesNoCommitByResumeOffset() {
-    cluster.appendRecords(AFFECTED_TOPIC, 0, 2);
-    ClassicMember member = startMember("librdkafka");
-    cluster.simulator.runFor(Duration.ofSeconds(1));
-    stopShard();
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 4))
-        .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
-    failingIds.forEach(id -> cluster.brokers.findBroker(id).orElseThrow().restartProcess());
-
-    for (int count = 0;
-        count < 1000 && member.commitOffset(AFFECTED_TOPIC, 4) != Errors.NONE;
-        count++) {
-      cluster.simulator.runFor(Duration.ofMillis(20));
-    }
-
-    cluster.simulator.runFor(Duration.ofSeconds(10));
-    assertThat(ClassicMember.fetchOffset(member.client, AFFECTED_TOPIC, 5)).isEqualTo(4);
-  }
-
-  /** The remaining member's range of the unavailable topic is committed. */
-  @Test
-  void rebalancesAfterLeaveOfOnlyOwnerOfUnknownPosition() {
-    cluster.<Empty>awaitValue(callback -> cluster.admin.deleteTopic(AFFECTED_TOPIC, callback));
-    cluster.createTopic(AFFECTED_TOPIC, 2);
-    cluster.appendRecords(AFFECTED_TOPIC, 1, 1);
-    var member = new ClassicMember(cluster, "librdkafka", AFFECTED_TOPIC);
-    member.takeRanges(AFFECTED_TOPIC, 1);
-    var other = new ClassicMember(cluster, "librdkafka", AFFECTED_TOPIC);
-    other.client.sendRequest(other.createJoin(), 5);
-    cluster.simulator.runFor(Duration.ofSeconds(1));
-    member.joinGroup();
-    other.awaitJoin();
-    var lastRange =
-        new ConsumerPartitionAssignor.Assignment(List.of(new TopicPartition(AFFECTED_TOPIC, 1)));
-    member.syncGroup(
-        Map.of(
-            member.memberId,
-            ClassicMember.encodeAssignment(AFFECTED_TOPIC, 1),
-            other.memberId,
-            Utils.toArray(ConsumerProtocol.serializeAssignment(lastRange))));
-    other.syncGroup(Map.of());
-    ClassicMember.fetchOffset(other.client, AFFECTED_TOPIC, 5);
-    assertThat(member.commitOffset(AFFECTED_TOPIC, 0)).isEqualTo(Errors.NONE);
-    stopShard();
-
-    other.leaveGroup();
-
-    assertThat(member.sendHeartbeat()).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
   }
 
   @Test
