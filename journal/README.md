@@ -13,10 +13,12 @@ Each file records one decision or check: the problem, the options with their num
 - [Append options, and a pure sequence validator](append-options.md)
 - [Pacing links by frame count and round trip](link-pacing.md)
 - [Pacing that follows the load](load-pacing.md)
+- [Overload and cold starts](overload.md)
 - [Reads from the reader's data center](follower-reads.md)
 - [The failover stall, and the cost of rolls](failover.md)
 - [The cost of a lost leader, and a budget for background work](failover-cost.md)
 - [The timeline of a data center outage and of its return](failover-timeline.md)
+- [Queues in a rack loss and at a data center's return](failover-queues.md)
 - [Surviving the second data center outage](datacenter-outages.md)
 - [Recovery with damaged, full and lost replicas](recovery-faults.md)
 - [Repair: stateless orders, and one reconciliation loop](repair.md)
@@ -38,6 +40,7 @@ Each file records one decision or check: the problem, the options with their num
 - [The store's share of the data path: appends, reads by reference and bulk files](storage-data-path.md)
 - [Kafka's default batches: written once, and read back](bulk-appends.md)
 - [Stalls of the group commit](storage-stalls.md)
+- [Sorting that shares a slow device with the log](sort-pacing.md)
 - [Crash and damage testing of the segment store](storage-crash-testing.md)
 - [Bad sectors, and torn writes that reach synced bytes](bad-sectors.md)
 - [Slow segments, the cleaner and the benchmark's disk use](bench-disk-use.md)
@@ -50,13 +53,16 @@ Each file records one decision or check: the problem, the options with their num
 - [Metadata shards](metadata-shards.md)
 - [The clock of retention](shard-clock.md)
 - [Connections to shard leaders, and the stampede](shard-relays.md)
+- [A stampede of 10,000 clients on one small broker](stampede.md)
 - [Shard recovery](shard-recovery.md)
 - [Which entries of a survivor's log a recovery applies](unproven-commands.md)
 - [Shard backups, and the number of a rebuilt transaction](shard-backup.md)
+- [Topic names and deletions on the data disks](topic-logs.md)
 - [Shard splits](shard-splits.md)
 - [Replicated registers](registers.md)
 - [Storing users, rules and quotas](stored-access-policy.md)
 - [Transaction coordinator](transaction-coordinator.md)
+- [Read leases of transactional ids](transaction-read-leases.md)
 - [Transactions in ranges, and who hides aborted records](range-transactions.md)
 - [Late changes](late-changes.md)
 - [The cost of the control loop](control-loop.md)
@@ -72,6 +78,7 @@ Each file records one decision or check: the problem, the options with their num
 - [Placement](placement.md)
 - [Placement for locality](locality.md)
 - [Gray failures: peers measure a broker against a reference](gray-failures.md)
+- [Cold and slow brokers: what a verdict measures, and what it costs](cold-and-slow-brokers.md)
 - [Load balancing: the broker that is off the mean asks](load-balancing.md)
 - [A move must save more than it costs](move-cost.md)
 - [Stability under load and when CPU is short](stability.md)
@@ -118,7 +125,9 @@ Each file records one decision or check: the problem, the options with their num
 - [Workloads that nothing was tuned for](wide-workloads.md)
 - [Measuring against Kafka and Pulsar](peer-comparison.md)
 - [Where the time goes on many hosts](time-at-scale.md)
+- [What a lightly loaded broker sends and computes](light-load-cost.md)
 - [Release 0.4 on separate hosts](hosts-0.4.md)
+- [Release 0.5 against 0.4 at 1,000 brokers](hosts-0.5.md)
 - [Runs of the teams workload on many hosts](scale-out-runs.md)
 - [1,000 brokers with release 0.1](scale-release-0.1.md)
 - [What broke at 1,000 brokers](scale.md)

@@ -82,6 +82,8 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A static cooperative member that restarts during a revocation leaves ranges unread](clients-static-restart-during-revocation.md)
 - [A group ignores added ranges after a static member restarted with KIP-848](clients-static-upgrade-misses-added-ranges.md)
 - [A stop of all brokers discards an `acks=0` backlog](cluster-stop-drops-acks0-backlog.md)
+- [A new broker is degraded for its uncompiled code](cold-broker-is-degraded.md)
+- [Cold brokers let appends time out](cold-brokers-fail-appends.md)
 - [A `read_committed` search by time returns an aborted record's offset](committed-search-finds-aborted-record.md)
 - [A pass of compaction resumed without an input](compaction-resumes-without-input.md)
 - [Two concurrent `declare-lost` requests exclude a shard's majority](concurrent-declare-lost-excludes-majority.md)
@@ -138,6 +140,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [The replay of a damaged Raft journal kept the entries that a snapshot covers](damaged-journal-replay-keeps-covered-entries.md)
 - [`declare-lost` excludes the last copy of a segment](declare-lost-excludes-last-copy.md)
 - [A decommission deleted records that a recovery had kept](decommission-deletes-unlisted-replicas.md)
+- [A deferred rebalance stalled healthy topics](deferral-stalls-healthy-topics.md)
 - [A delayed reset replaced the offset of a later transaction](delayed-reset-replaces-transaction-offset.md)
 - [DeleteRecords empties a compact-only topic](delete-records-empties-compacted-topic.md)
 - [`topic describe` prints unlimited retention where a limit is stored](describe-hides-stored-retention.md)
@@ -154,6 +157,8 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A start error advises deleting recoverable records](empty-raft-directory-advises-wipe.md)
 - [A position skipped in a recreated topic whose name the shard had evicted](evicted-name-skips-recreated-topic.md)
 - [An older log could decide a disk replacement](failed-log-replay-lets-older-log-decide.md)
+- [After a short overload, the limits held a team at its offered rate](fair-shares-drain-backlog-slowly.md)
+- [A flood whose batches commit together was never limited](fair-shares-miss-long-queue.md)
 - [Fences stay in the heap, and a shard recovery's copy is not counted](fences-and-recovery-copy-stay-in-heap.md)
 - [After a refused batch, idempotent KafkaJS's next send to another topic is acknowledged and not stored](fixes-kafkajs-refusal-loses-next-send.md)
 - [One host's wrong clock stopped topic creation through every other host](fixes-one-host-clock-blocks-creates.md)
@@ -178,6 +183,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A cooperative Java leader throws from every poll after a recreation with fewer ranges](groups-cooperative-leader-fails-after-smaller-recreation.md)
 - [A coordinator crash makes static and KIP-848 members skip records](groups-coordinator-crash-skips-uncommitted-range.md)
 - [Members skipped the first records of a recreated topic after their coordinator crashed or moved](groups-coordinator-loss-drops-restart-marks.md)
+- [A full broker admitted ever more groups](groups-exceed-state-limit.md)
 - [A fenced Java member's commit stalled its group, and was then stored](groups-fenced-java-commit-waits-for-itself.md)
 - [An offset fetch that crossed a handover skipped a recreated topic's records](groups-fetch-in-handover-loses-mark.md)
 - [A stopping broker halted when it received its first group](groups-first-group-halts-stopping-broker.md)
@@ -259,11 +265,13 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A new KafkaJS producer cannot start in a shard outage](kafkajs-producer-cannot-start-in-outage.md)
 - [A group's lag included the gap of a second recovery](lag-counts-gap-of-second-recovery.md)
 - [The larger side of a partition keeps an old access policy](larger-side-keeps-old-policy.md)
+- [A late version 1 batch joined a later transaction in a recreated topic](late-batch-joins-transaction-in-recreated-topic.md)
 - [A late change that is its connection's first request deletes a recreated topic](late-first-request-deletes-topic.md)
 - [`latest` and positions without an epoch skip records, as on Kafka](latest-skips-that-kafka-shares.md)
 - [The launcher kills a broker that still waits for an `acks=0` backlog](launcher-kills-stopping-broker.md)
 - [A leader admitted producers that a full follower had to copy](leader-admits-producers-for-full-follower.md)
 - [A `read_committed` librdkafka reader stayed behind on a compacted range](librdkafka-reader-behind-on-compacted-range.md)
+- [25 records/s per broker fill the hosts of 1,000 small brokers](light-load-fills-hosts.md)
 - [Aborted transactions grew the heap beyond `state.bytes`](limits-aborts-exhaust-heap.md)
 - [Fair shares throttled an ordinary tenant on hosts that lose CPU time](limits-fair-shares-collapse.md)
 - [On a full disk, shard or broker, an ended transaction held its readers](limits-full-disk-hides-committed-records.md)
@@ -293,6 +301,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [The last broker of 0.2 never learned of its removal](native-removed-old-broker-keeps-running.md)
 - [A restart of another broker admitted a refused broker of 0.2](native-restart-admits-refused-broker.md)
 - [In a shard outage, a native record of an unknown range blocked its topic](native-unknown-range-blocks-topic.md)
+- [A listing of replicas from a negative range index stops a shard replica](negative-cursor-stops-replica.md)
 - [OffsetDelete removed the offsets of a topic that a member's pattern matches](offset-delete-ignores-pattern.md)
 - [A Kafka offset reset gets no answer on a shard at its offset limit](offset-reset-unanswered-at-offset-limit.md)
 - [`transaction abort --producer-id` succeeded and ended nothing](operator-abort-of-unknown-outcome-is-lost.md)
@@ -350,6 +359,8 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A paused broker counted as current after its restored copy had run](operator5-superseded-process-resumes.md)
 - [A recovery did not count lost disks that were decommissioned](ops-recovery-ignores-decommissioned-lost-disks.md)
 - [Restoring a lost voter deleted acknowledged records](ops-restoring-lost-voter-deletes-records.md)
+- [A roll that nothing forces holds appends at a slow shard](optional-roll-waits-for-slow-shard.md)
+- [The order guard ended while forwarded `acks=0` batches were pending](order-guard-ends-before-pending-forwards.md)
 - [A Produce above 16 MiB closes its connection](oversized-produce-closes-connection.md)
 - [DescribeTopicPartitions for all topics omitted an unavailable shard](partition-page-omits-unavailable-shard.md)
 - [A stop of other brokers ends a connection's write quota](peer-stop-lifts-write-quota.md)
@@ -373,6 +384,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [Quotas miss a first request and a reload, and can lock out an administrator](quotas-miss-requests.md)
 - [A librdkafka consumer with `client.rack` stays at the old leader](rack-librdkafka-pinned-to-old-leader.md)
 - [A damaged voter replaced the only intact copy of a committed entry](raft-fetch-replaces-only-intact-entry.md)
+- [A snapshot chunk silences a slow learner, and the transfer restarts](raft-large-chunk-silences-learner.md)
 - [A full shard's Raft log and next snapshot exhaust a small heap](raft-log-and-snapshot-exhaust-heap.md)
 - [A snapshot transfer restarts forever while memory is low](raft-snapshot-transfer-restarts.md)
 - [KafkaJS with a rack stalled after two leader changes](read3-kafkajs-pinned-to-former-leader.md)
@@ -404,6 +416,8 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A deletion in a paused broker deletes a topic that was recreated early in the pause](recheck9-early-recreate-passes-fence.md)
 - [A Java member's first commit of an idle topic throws at any time of a shard outage](recheck9-idle-topic-commit-throws.md)
 - [Deletions in a paused broker delete recreated topics if the backlog takes over 2 s to read](recheck9-pause-backlog-outlasts-fence.md)
+- [After a recovery kept a topic deleted, consumers skipped its successor's first records](recovered-deletion-skips-recreated-topic.md)
+- [A reverted register aborted a transaction that other ranges had committed](recovered-register-aborts-committed-transaction.md)
 - [A topic with a generated name escaped the deny rules of its real name](recovered-topic-escapes-deny-rules.md)
 - [`shard recover` applies an offset reset that never committed](recovery-applies-uncommitted-reset.md)
 - [One voter without its log stopped a recovered shard at a restart](recovery-empty-voter-stops-recovered-shard.md)
@@ -456,6 +470,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A classic pattern subscription missed its topics in a large cluster](scale-k1-pattern-misses-topics.md)
 - [Appends stalled when a data center returned from an outage (K15)](scale-k15-stall-outlasts-datacenter-outage.md)
 - [Kafka's ListGroups omitted groups without an error](scale-kafka-group-listing-truncated.md)
+- [Appends wait behind background work in a rack loss and at a data center's return](scale-lookups-wait-behind-background-work.md)
 - [A metadata stampede exhausted the heap](scale-metadata-stampede-exhausts-heap.md)
 - [After a rolling restart, ranges stayed on full brokers](scale-restart-strands-ranges.md)
 - [One wide pattern got a subset of its topics and filled its coordinator](scale-wide-pattern-blocks-coordinator.md)
@@ -466,7 +481,10 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A KafkaJS send to two brokers is stored twice if one fails retriably before the other fails non-retriably](sequence2-ignored-error-stored-twice.md)
 - [An idempotent KafkaJS producer that reconnects between sends is refused indefinitely after one failed send](sequence2-reconnecting-producer-stuck.md)
 - [An idempotent KafkaJS retry is stored twice if its original was trimmed and another send took its sequence](sequence2-retry-after-trim-stored-twice.md)
+- [Every shard replaces a voter just as its data center returns](shards-replace-voters-at-return.md)
 - [A team can keep a third leader beside a shared topic](shared-topic-adds-third-leader.md)
+- [A client on a slow host replaced all its connections, for up to 34 s](slow-client-host-stalls-appends.md)
+- [Hosts that lose CPU time are degraded in turn](slow-hosts-are-degraded-in-turn.md)
 - [Consecutive empty batches ended a kafka-go consumer](specs-kafka-go-panics-on-compaction-gap.md)
 - [librdkafka reported a refused topic change as successful](specs-librdkafka-admin-refusal-is-success.md)
 - [A librdkafka consumer with its own software name reads nothing in a shard outage](specs-renamed-librdkafka-shard-outage.md)
