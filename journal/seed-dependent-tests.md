@@ -50,3 +50,21 @@ Unrelated changes shifted the stream, and a range that kept its leader stalled f
 The long stalls came 2 to 5 s after the data center's return, when the segments roll onto brokers that are still catching up. A roll that only spreads three existing copies now waits 8 s for such a follower. Eight seeds then had 64 to 97 ms. The test is unchanged.
 
 The cost: after an outage, active segments stay in two data centers for 8 s longer.
+
+## `AppendShareTest` in 0.5
+
+Five of eight seeds failed at least one of its cases, and the even pacing of sorting made that five of six. The test is unchanged. Besides [two](bugs/fair-shares-miss-long-queue.md) [bugs](bugs/fair-shares-drain-backlog-slowly.md), these were the causes.
+The figures are simulated, at eight or twelve seeds, and each row includes the changes above it.
+
+| Cause | Change | Result |
+|---|---|---|
+| The additive term held the latency at 1.3 to 1.6 times the target | It applies only below the target. | Light p99 beside three floods: 15 to 22 ms, from up to 29 |
+| The capacity is two thirds of the peak, which understates the fixed latency | The target rises three times as steeply. | A flood with syncs of 20 ms keeps 79 to 92%, from 69 at the failing seed |
+| A pass of sorting during the probes counted as fixed latency | The lowest latency of 4.5 s counts, and the third probe comes sooner. | Not enough: two of eight seeds had 42 and 69 ms beside many connections |
+| The same | Sorting idles while senders wait. | 9 to 10 ms at all eight |
+| The steep target let a flood of tiny requests queue in its sockets, where the window does not measure | It is steep only up to three times the probe. | One of twelve seeds fails, from three |
+
+Two attempts at the last failed, and were not committed: letting a window shrink below the capacity to its last size at full rate, and timing a request from its sender's resumption. They left three and two failing seeds of twelve.
+The case with large batches and two loops also reaches its bound of 25 ms at two of twelve seeds, and a flood with syncs of 4 ms keeps as little as the required 60%.
+
+The cost: a limited flood defers sorting.

@@ -33,7 +33,7 @@ Three runs each, alternating, of 469efa50 and of 5a50de9f. The newer build also 
 | Connections opened per client, to any broker | 2.5; 2.4; 2.5 | 2.6; 2.5; 2.7 | 1.5; 4.5; 3.3 | 1.5; 2.0; 2.0 |
 | Produce requests that were refused or abandoned | | | 640; 896; 768 | 0; 0; 0 |
 
-The first pair of runs shows no gain in time. At 1,000 brokers, one run with the first two changes below, and unrelated ones, took **3.8 s** with native clients, from 8.0 s on the same hosts. Kafka's clients, which those two do not affect, took 15.9 s.
+The first pair of runs shows no gain in time. With all changes, [1,000 brokers](hosts-0.5.md) took 7.5 s for native clients and 7.8 s for Kafka's. At 1,000 brokers, one run with the first two changes below, and unrelated ones, took **3.8 s** with native clients, from 8.0 s on the same hosts. Kafka's clients, which those two do not affect, took 15.9 s.
 
 | Change | Its own effect | Cost |
 |---|---|---|
