@@ -36,7 +36,7 @@ These alternatives were rejected by reasoning or by a model of the protocol, and
 
 ## Measurements
 
-The current figures are in [performance.md](../docs/operating/performance.md#results). A commit alone took 1.3 ms (p50) on a busy host. A profile with 32 producers had no method above 4%.
+The current figures are in [performance.md](../docs/operating/performance.md#release-04). A commit alone took 1.3 ms (p50) on a busy host. A profile with 32 producers had no method above 4%.
 Not tried: sending an `accept` to only two acceptors, which would save a third of the Raft commands, but make reads repair more often.
 
 `TransactionFaultTest` passed 306 seeds of late requests, moved coordinators and crashes. On real brokers, 16 producers ran through a kill and a pause of 8 s, and each record was read once.
