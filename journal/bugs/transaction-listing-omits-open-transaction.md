@@ -19,7 +19,7 @@ A former leader keeps its entries until their transactions end, because it is fe
 | A mark in the register | A write more for each version 2 transaction, and a scan of all ids for each listing |
 | The lowest live broker lists | Chosen. Alone it would return an empty list to a client whose Metadata predates that broker's restart, so the next broker also lists for 15 s. |
 
-**Cost:** A listing or description is one call per broker, data loop and shard, and a scan of all ranges. Any unavailable shard or stalled range refuses it, so Flink's pooled naming cannot restore a job until that ends.
+**Cost:** A listing or description is one call per broker, data loop and shard, and a scan of all ranges. Any unavailable shard or stalled range refuses a listing ([descriptions differ](describe-transactions-depends-on-whole-cluster.md)), so Flink's pooled naming cannot restore a job until that ends.
 A client can get duplicates for 15 s after the lowest broker's return.
 
 **Remains:** As on Kafka, a client whose Metadata lacks a broker that the others have seen live for 15 s gets an incomplete result.

@@ -26,12 +26,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Calls another broker, through a third one while the direct link is down. That is the case if a
- * call and a direct ping have failed, and a relayed ping has succeeded. No call is repeated, so the
- * relay serves the caller's next attempt. An instance belongs to one loop.
+ * call and a direct ping have failed, and a relayed ping has succeeded. Only {@link #queryBroker}
+ * repeats a call; otherwise the relay serves the caller's next attempt. An instance belongs to one
+ * loop.
  */
 public final class BrokerRelay {
   private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -48,7 +50,10 @@ public final class BrokerRelay {
           MessageType.RANGE_CHANGE,
           MessageType.DELETE_REPLICAS,
           MessageType.REPAIR,
-          MessageType.COLLECT_USAGE);
+          MessageType.COLLECT_USAGE,
+          MessageType.LIST_LOCAL_TRANSACTIONS,
+          MessageType.PING_TRANSACTION_LISTER,
+          MessageType.LIST_TRANSACTION_EVIDENCE);
 
   private final RpcNode rpc;
   private final Membership membership;
@@ -94,6 +99,43 @@ public final class BrokerRelay {
       probeLink(target);
       callThroughRelay(relay.info(), target, method, request, timeoutNanos, onResult);
     }
+  }
+
+  /**
+   * Calls a {@code method} without side effects. After a link failure, it repeats the call once
+   * through a relay, with a new {@code timeoutNanos}, if gossip has {@code target} alive.
+   */
+  public <Q extends MessageLite, R extends MessageLite> void queryBroker(
+      Endpoint target,
+      RpcMethod<Q, R> method,
+      Q request,
+      long timeoutNanos,
+      Consumer<Result<R>> callback) {
+    callBroker(
+        target,
+        method,
+        request,
+        timeoutNanos,
+        (result, _) -> {
+          Member member = membership.findMember(target.brokerId());
+          boolean mayRepeat =
+              result.isFailure()
+                  && Failures.isLinkFailure(result.getFailure())
+                  && member != null
+                  && member.liveness() == Liveness.ALIVE;
+          Member relay = mayRepeat ? selectRelay(target.brokerId()) : null;
+          if (relay == null) {
+            callback.accept(result);
+          } else {
+            callThroughRelay(
+                relay.info(),
+                target,
+                method,
+                request,
+                timeoutNanos,
+                (relayed, _) -> callback.accept(relayed));
+          }
+        });
   }
 
   private @Nullable Member findRelay(int targetId) {

@@ -1,5 +1,6 @@
 package io.seglog.transactions;
 
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
@@ -31,7 +32,7 @@ final class EvidenceSearch {
 
   private record Request(int idHash, Consumer<Result<List<NumberEvidence>>> callback) {}
 
-  private final RpcNode rpc;
+  private final BrokerRelay relay;
   private final Membership membership;
   private final ShardSurvey shardSurvey;
   private final ConcurrencyLimiter brokerCalls;
@@ -40,7 +41,7 @@ final class EvidenceSearch {
   private boolean isSearching;
 
   EvidenceSearch(RpcNode rpc, Membership membership, ShardSurvey shardSurvey) {
-    this.rpc = rpc;
+    relay = new BrokerRelay(rpc, membership);
     this.membership = membership;
     this.shardSurvey = shardSurvey;
     brokerCalls =
@@ -89,7 +90,7 @@ final class EvidenceSearch {
     FanOut.<Integer, ListEvidenceResponse>collectResults(
         IntStream.range(0, broker.info().getDataLoopCount()).boxed().toList(),
         (loopIndex, done) ->
-            rpc.call(
+            relay.queryBroker(
                 Endpoint.ofDataLoop(broker.info(), loopIndex),
                 ParticipantMethods.LIST_EVIDENCE,
                 request,

@@ -1,5 +1,6 @@
 package io.seglog.transactions;
 
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
@@ -27,14 +28,14 @@ public final class ListerSelector {
 
   private record Presence(long incarnation, boolean isDead, long settledNanos) {}
 
-  private final RpcNode rpc;
+  private final BrokerRelay relay;
   private final Membership membership;
   private final Clock clock;
   private final long startNanos;
   private final Map<Integer, Presence> presencesByBrokerId = new HashMap<>();
 
-  ListerSelector(RpcNode rpc, Membership membership) {
-    this.rpc = rpc;
+  ListerSelector(RpcNode rpc, Membership membership, BrokerRelay relay) {
+    this.relay = relay;
     this.membership = membership;
     clock = rpc.getEnvironment().clock();
     startNanos = clock.getNanoTime();
@@ -62,7 +63,7 @@ public final class ListerSelector {
       callback.accept(Result.ofValue(true));
       return;
     }
-    rpc.call(
+    relay.queryBroker(
         Endpoint.ofControlLoop(lister.get().info()),
         CoordinatorMethods.PING_LISTER,
         Empty.getDefaultInstance(),

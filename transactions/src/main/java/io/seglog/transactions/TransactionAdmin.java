@@ -1,5 +1,6 @@
 package io.seglog.transactions;
 
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Member;
 import io.seglog.membership.Membership;
 import io.seglog.protocol.Failures;
@@ -12,6 +13,7 @@ import io.seglog.protocol.message.ApplyOutcomesRequest;
 import io.seglog.protocol.message.Empty;
 import io.seglog.protocol.message.ErrorCode;
 import io.seglog.protocol.message.ListTransactionsRequest;
+import io.seglog.protocol.message.OpenTransaction;
 import io.seglog.protocol.message.RangeProducer;
 import io.seglog.protocol.message.TransactionListing;
 import io.seglog.protocol.message.TransactionOutcome;
@@ -21,7 +23,9 @@ import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Describes and aborts transactions, and serves {@link TransactionMethods} to native clients. */
 public final class TransactionAdmin {
@@ -36,8 +40,9 @@ public final class TransactionAdmin {
     this.rpc = rpc;
     this.membership = membership;
     this.coordinator = coordinator;
-    lister = new TransactionLister(rpc, membership, coordinator);
-    listerSelector = new ListerSelector(rpc, membership);
+    var relay = new BrokerRelay(rpc, membership);
+    lister = new TransactionLister(rpc, membership, relay, coordinator);
+    listerSelector = new ListerSelector(rpc, membership, relay);
     rpc.registerMethod(
         TransactionMethods.LIST_TRANSACTIONS,
         call -> lister.listTransactions(call.getRequest(), call::sendResponse));
@@ -59,10 +64,65 @@ public final class TransactionAdmin {
   }
 
   /**
-   * Asks every broker and shard. An absent or expired id fails with {@code
-   * UNKNOWN_TRANSACTIONAL_ID}.
+   * Describes {@code transactionalIds} in their order, with one listing for all. An absent or
+   * expired id fails with {@code UNKNOWN_TRANSACTIONAL_ID}. If the listing has problems, a
+   * description may lack ranges, and an id whose state depends on the missing ranges fails
+   * retryably.
    */
-  public void describeId(
+  public void describeIds(
+      List<String> transactionalIds, Consumer<List<Result<TransactionalIdDescription>>> callback) {
+    lister.<String, Result<IdState>>collectValues(
+        transactionalIds,
+        this::readLiveState,
+        states -> {
+          List<Integer> idHashes =
+              states.stream()
+                  .filter(Result::isSuccess)
+                  .map(state -> state.getValue().computeHash())
+                  .toList();
+          Consumer<TransactionListing> report =
+              listing -> callback.accept(describeStates(states, listing));
+          if (idHashes.isEmpty()) {
+            report.accept(TransactionListing.getDefaultInstance());
+          } else {
+            lister.listTransactions(
+                ListTransactionsRequest.newBuilder().addAllSelectedIdHashes(idHashes).build(),
+                report);
+          }
+        });
+  }
+
+  private List<Result<TransactionalIdDescription>> describeStates(
+      List<Result<IdState>> states, TransactionListing listing) {
+    Map<String, List<OpenTransaction>> transactionsById =
+        listing.getTransactionsList().stream()
+            .collect(Collectors.groupingBy(OpenTransaction::getTransactionalId));
+    return states.stream()
+        .map(result ->
+            result.<TransactionalIdDescription>flatMap(state -> {
+              TransactionListing share =
+                  TransactionListing.newBuilder()
+                      .addAllTransactions(
+                          transactionsById.getOrDefault(state.transactionalId(), List.of()))
+                      .build();
+              // The register has the begin of a version 1 transaction. Only ranges know of a
+              // version 2 one.
+              return listing.getProblemsCount() == 0
+                      || state.record().hasBegunNumber()
+                      || hasOpenTransaction(share)
+                  ? Result.ofValue(describeState(state, share))
+                  : Result.ofFailure(ErrorCode.SHARD_UNAVAILABLE, listing.getProblems(0));
+            }))
+        .toList();
+  }
+
+  private static boolean hasOpenTransaction(TransactionListing listing) {
+    return listing.getTransactionsList().stream()
+        .anyMatch(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN);
+  }
+
+  /** The description includes the problems of its listing. */
+  private void describeId(
       String transactionalId, Consumer<Result<TransactionalIdDescription>> callback) {
     readLiveState(
         transactionalId,
@@ -73,17 +133,7 @@ public final class TransactionAdmin {
                     ListTransactionsRequest.newBuilder()
                         .setTransactionalId(transactionalId)
                         .build(),
-                    listing -> {
-                      boolean hasRanges =
-                          listing.getTransactionsList().stream()
-                              .anyMatch(
-                                  open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN);
-                      callback.accept(
-                          Result.ofValue(
-                              describeState(state, hasRanges)
-                                  .setOpenTransactions(listing)
-                                  .build()));
-                    })));
+                    listing -> callback.accept(Result.ofValue(describeState(state, listing))))));
   }
 
   private void readLiveState(String transactionalId, Consumer<Result<IdState>> callback) {
@@ -103,7 +153,7 @@ public final class TransactionAdmin {
                             : result)));
   }
 
-  private TransactionalIdDescription.Builder describeState(IdState state, boolean hasRanges) {
+  private TransactionalIdDescription describeState(IdState state, TransactionListing listing) {
     TransactionalIdRecord record = state.record();
     // A version 1 producer keeps its first epoch.
     var producer =
@@ -111,7 +161,7 @@ public final class TransactionAdmin {
             state.transactionalId(),
             record.hasBegunNumber() ? record.getOwnerNumber() : record.getCurrentNumber());
     String stateName;
-    if (hasRanges || state.isCurrentBegun()) {
+    if (hasOpenTransaction(listing) || state.isCurrentBegun()) {
       stateName = "Ongoing";
     } else if (record.getCurrentNumber() == record.getOwnerNumber()) {
       stateName = "Empty";
@@ -129,7 +179,9 @@ public final class TransactionAdmin {
         .setTimeoutMillis(record.getTimeoutMillis())
         .setWriteTimeMillis(record.getWriteTimeMillis())
         .setCoordinatorId(
-            coordinator.getSelector().selectCoordinator(state.computeHash()).getBrokerId());
+            coordinator.getSelector().selectCoordinator(state.computeHash()).getBrokerId())
+        .setOpenTransactions(listing)
+        .build();
   }
 
   private void abortTransaction(AbortTransactionRequest request, Consumer<Result<Empty>> callback) {

@@ -2,6 +2,7 @@ package io.seglog.transactions;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.seglog.membership.BrokerRelay;
 import io.seglog.membership.Member;
 import io.seglog.membership.MemberViews;
 import io.seglog.membership.Membership;
@@ -25,6 +26,7 @@ import io.seglog.runtime.loop.FanOut;
 import io.seglog.runtime.rpc.Endpoint;
 import io.seglog.runtime.rpc.RpcNode;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Set;
@@ -50,12 +52,15 @@ public final class TransactionLister {
           .thenComparingLong(open -> open.getTransaction().getProducerId());
 
   private final RpcNode rpc;
+  private final BrokerRelay relay;
   private final Membership membership;
   private final TransactionCoordinator coordinator;
   private final ConcurrencyLimiter localListings;
   private final ConcurrencyLimiter clusterListings;
 
-  TransactionLister(RpcNode rpc, Membership membership, TransactionCoordinator coordinator) {
+  TransactionLister(
+      RpcNode rpc, Membership membership, BrokerRelay relay, TransactionCoordinator coordinator) {
+    this.relay = relay;
     this.rpc = rpc;
     this.membership = membership;
     this.coordinator = coordinator;
@@ -87,7 +92,7 @@ public final class TransactionLister {
             this.<Member, Result<TransactionListing>>collectValues(
                 membership.getView(MemberViews.LIVE),
                 (broker, brokerDone) ->
-                    rpc.call(
+                    relay.queryBroker(
                         Endpoint.ofControlLoop(broker.info()),
                         CoordinatorMethods.LIST_LOCAL_TRANSACTIONS,
                         request,
@@ -95,16 +100,17 @@ public final class TransactionLister {
                         brokerDone),
                 results ->
                     addShardListings(
-                        request.getTransactionalId(),
+                        request,
                         results.stream().filter(Result::isSuccess).map(Result::getValue).toList(),
                         done)),
         callback);
   }
 
   private void addShardListings(
-      String selectedId,
+      ListTransactionsRequest request,
       List<TransactionListing> brokerListings,
       Consumer<TransactionListing> callback) {
+    var idHashes = new HashSet<>(listSelectedHashes(request));
     coordinator
         .getShardSurvey()
         .askShards(
@@ -114,10 +120,13 @@ public final class TransactionLister {
                 .collect(toSet()),
             report ->
                 identifyTransactions(
-                    selectedId,
+                    request.getTransactionalId(),
                     report.listings().stream()
                         .flatMap(listing -> listing.getProducersList().stream())
-                        .filter(entry -> maySelectEntry(selectedId, entry)),
+                        .filter(entry ->
+                            idHashes.isEmpty()
+                                || idHashes.contains(
+                                    TransactionNumbers.getHash(entry.getProducerId()))),
                     sealed ->
                         callback.accept(mergeListings(brokerListings, sealed, report.problems()))));
   }
@@ -142,9 +151,11 @@ public final class TransactionLister {
     return merged.build();
   }
 
-  private static boolean maySelectEntry(String selectedId, RangeProducer entry) {
-    return selectedId.isEmpty()
-        || TransactionNumbers.getHash(entry.getProducerId()) == TopicNames.hashName(selectedId);
+  /** An empty list selects all ids. */
+  private static List<Integer> listSelectedHashes(ListTransactionsRequest request) {
+    return request.getTransactionalId().isEmpty()
+        ? request.getSelectedIdHashesList()
+        : List.of(TopicNames.hashName(request.getTransactionalId()));
   }
 
   /** Keeps one entry per range. No range has the marker of a transaction that is open. */
@@ -162,10 +173,10 @@ public final class TransactionLister {
   private void listLocalTransactions(
       ListTransactionsRequest request, Consumer<Result<List<OpenTransaction>>> callback) {
     BrokerInfo broker = membership.getLocalMember().info();
-    ListProducersRequest.Builder selection = ListProducersRequest.newBuilder();
-    if (!request.getTransactionalId().isEmpty()) {
-      selection.setIdHash(TopicNames.hashName(request.getTransactionalId()));
-    }
+    ListProducersRequest selection =
+        ListProducersRequest.newBuilder()
+            .addAllSelectedIdHashes(listSelectedHashes(request))
+            .build();
     localListings.submitTask(
         done ->
             FanOut.<Integer, ListProducersResponse>collectResults(
@@ -174,7 +185,7 @@ public final class TransactionLister {
                     rpc.call(
                         Endpoint.ofDataLoop(broker, loopIndex),
                         ParticipantMethods.LIST_PRODUCERS,
-                        selection.build(),
+                        selection,
                         CoordinatorMethods.TIMEOUT_NANOS,
                         loopDone),
                 Result.forwardFailure(
@@ -256,7 +267,7 @@ public final class TransactionLister {
         .toList();
   }
 
-  private <T, R> void collectValues(
+  <T, R> void collectValues(
       List<T> items, BiConsumer<T, Consumer<R>> step, Consumer<List<R>> callback) {
     var limiter = new ConcurrencyLimiter(coordinator.getEventLoop(), MAX_CONCURRENT_CALL_COUNT);
     FanOut.<T, R>collectValues(

@@ -35,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
@@ -163,54 +165,69 @@ public record TransactionQueryHandler(
   }
 
   private void describeTransactions(KafkaCall<DescribeTransactionsRequest> call) {
+    Map<Boolean, List<String>> idsByPermission =
+        call.getRequest().data().transactionalIds().stream()
+            .distinct()
+            .collect(Collectors.partitioningBy(id -> mayDescribe(call, id)));
+    List<String> ids = idsByPermission.getOrDefault(true, List.of());
+    var response = new DescribeTransactionsResponseData();
+    for (String id : idsByPermission.getOrDefault(false, List.of())) {
+      response
+          .transactionStates()
+          .add(
+              new TransactionState()
+                  .setTransactionalId(id)
+                  .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+    }
     var limiter = new ConcurrencyLimiter(context.getEventLoop(), MAX_CONCURRENT_ID_COUNT);
-    FanOut.<String, TransactionState>collectValues(
-        call.getRequest().data().transactionalIds().stream().distinct().toList(),
-        (id, done) -> limiter.submitTask(slotDone -> describeId(call, id, slotDone), done),
-        states ->
-            call.sendResponse(new DescribeTransactionsResponseData().setTransactionStates(states)));
+    context.<List<Result<TransactionalIdDescription>>>callControlLoop(
+        done -> context.broker().transactionAdmin().describeIds(ids, done),
+        results ->
+            FanOut.<Integer, TransactionState>collectValues(
+                IntStream.range(0, ids.size()).boxed().toList(),
+                (index, done) ->
+                    limiter.submitTask(
+                        slotDone ->
+                            convertDescription(call, ids.get(index), results.get(index), slotDone),
+                        done),
+                states -> {
+                  response.transactionStates().addAll(states);
+                  call.sendResponse(response);
+                }));
   }
 
-  private void describeId(KafkaCall<?> call, String id, Consumer<TransactionState> callback) {
+  private void convertDescription(
+      KafkaCall<?> call,
+      String id,
+      Result<TransactionalIdDescription> result,
+      Consumer<TransactionState> callback) {
     var state = new TransactionState().setTransactionalId(id);
-    if (!mayDescribe(call, id)) {
-      callback.accept(state.setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code()));
+    if (result.isFailure()) {
+      Errors error =
+          Failures.isRetryable(result.getFailure())
+              ? Errors.COORDINATOR_LOAD_IN_PROGRESS
+              : Errors.TRANSACTIONAL_ID_NOT_FOUND;
+      callback.accept(state.setErrorCode(error.code()));
       return;
     }
-    context.<Result<TransactionalIdDescription>>callControlLoop(
-        done -> context.broker().transactionAdmin().describeId(id, done),
-        result -> {
-          if (result.isFailure()) {
-            Errors error =
-                Failures.isRetryable(result.getFailure())
-                    ? Errors.COORDINATOR_LOAD_IN_PROGRESS
-                    : Errors.TRANSACTIONAL_ID_NOT_FOUND;
-            callback.accept(state.setErrorCode(error.code()));
-            return;
-          }
-          TransactionalIdDescription description = result.getValue();
-          if (description.getOpenTransactions().getProblemsCount() > 0) {
-            callback.accept(state.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));
-            return;
-          }
-          List<RangeProducer> participants =
-              description.getOpenTransactions().getTransactionsList().stream()
-                  .filter(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN)
-                  .flatMap(open -> open.getRangesList().stream())
-                  .toList();
-          long nowMillis = context.getEnvironment().clock().getEpochMillis();
-          state
-              .setTransactionState(description.getState())
-              .setTransactionTimeoutMs(description.getTimeoutMillis())
-              .setTransactionStartTimeMs(
-                  participants.stream()
-                      .mapToLong(range -> nowMillis - range.getOpenTransaction().getAgeMillis())
-                      .min()
-                      .orElse(-1))
-              .setProducerId(description.getProducerId())
-              .setProducerEpoch((short) description.getProducerEpoch());
-          addTopics(call, participants, state, callback);
-        });
+    TransactionalIdDescription description = result.getValue();
+    List<RangeProducer> participants =
+        description.getOpenTransactions().getTransactionsList().stream()
+            .filter(open -> open.getOutcome() == TransactionOutcome.TRANSACTION_OPEN)
+            .flatMap(open -> open.getRangesList().stream())
+            .toList();
+    long nowMillis = context.getEnvironment().clock().getEpochMillis();
+    state
+        .setTransactionState(description.getState())
+        .setTransactionTimeoutMs(description.getTimeoutMillis())
+        .setTransactionStartTimeMs(
+            participants.stream()
+                .mapToLong(range -> nowMillis - range.getOpenTransaction().getAgeMillis())
+                .min()
+                .orElse(-1))
+        .setProducerId(description.getProducerId())
+        .setProducerEpoch((short) description.getProducerEpoch());
+    addTopics(call, participants, state, callback);
   }
 
   /** Omits the topics that are deleted, or that the client may not describe. */

@@ -36,6 +36,7 @@ import io.seglog.runtime.memory.MemoryKind;
 import io.seglog.runtime.metrics.Metrics;
 import io.seglog.runtime.rpc.RpcCall;
 import io.seglog.runtime.rpc.RpcNode;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -310,9 +311,10 @@ public final class ParticipantService {
   }
 
   private Result<ListProducersResponse> listOpenTransactions(ListProducersRequest request) {
+    var idHashes = new HashSet<>(request.getSelectedIdHashesList());
     LongPredicate isSelected =
         producerId ->
-            !request.hasIdHash() || TransactionNumbers.getHash(producerId) == request.getIdHash();
+            idHashes.isEmpty() || idHashes.contains(TransactionNumbers.getHash(producerId));
     return createListing(
         Stream.concat(
             activeParticipants.stream()
