@@ -284,6 +284,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [The limit on hash steps refused ordinary requests](memory3-step-limit-refuses-sequential-keys.md)
 - [One tenant's waiting fetches stopped the Kafka clients of the others](memory3-waiting-fetches-lock-out-tenants.md)
 - [Waiting joins filled the request budget, and their group never formed](memory3-wide-group-never-forms.md)
+- [A Metadata request ended a broker while the cluster restarted](metadata-request-completed-twice.md)
 - [The migration guide shortens retention, and stalls on one refused config](migration-shortens-retention.md)
 - [A native member committed a deleted topic's offset to the recreated topic](native-commit-lands-in-recreated-topic.md)
 - [After one failed lookup, a native producer keeps the old range count until the next sweep](native-failed-lookup-keeps-range-count.md)

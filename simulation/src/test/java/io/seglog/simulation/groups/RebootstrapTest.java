@@ -9,6 +9,7 @@ import java.util.List;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,27 @@ class RebootstrapTest {
       assertThat(findCoordinator(cluster.connectKafkaClient(broker, SimulatedKafkaClient.JAVA)))
           .isEqualTo(Errors.NONE);
     }
+  }
+
+  @Test
+  void disconnectsOnceIfSeveralTopicsLackRoutesDuringStart() {
+    var request = new MetadataRequestData().setAllowAutoTopicCreation(false);
+    for (int index = 0; index < 10; index++) {
+      cluster.createTopic("topic-" + index, 1);
+      request.topics().add(new MetadataRequestTopic().setName("topic-" + index));
+    }
+    cluster.simulator.runFor(Duration.ofSeconds(5)); // The brokers store their member tables.
+    cluster.brokers.getBrokers().forEach(broker -> broker.getMachine().killProcess());
+    SimulatedBroker broker = cluster.brokers.getBrokers().getFirst();
+    broker.restartProcess();
+    cluster.simulator.runFor(Duration.ofSeconds(1));
+
+    SimulatedKafkaClient consumer = cluster.connectKafkaClient(broker, SimulatedKafkaClient.JAVA);
+    consumer.sendRequest(request, 12);
+
+    assertThat(consumer.awaitResponse()).isEmpty();
+    cluster.simulator.runFor(Duration.ofSeconds(5));
+    assertThat(broker.getMachine().isProcessRunning()).isTrue();
   }
 
   private void restartBrokers(List<SimulatedBroker> brokers) {
