@@ -48,6 +48,9 @@ final class WindowController {
   /** The window admits this multiple of the rate before the limits, which drains a backlog. */
   private static final double DRAIN_RATE_FACTOR = 2;
 
+  /** Bounds the queue if the replicas can no longer carry that rate. */
+  private static final long MAX_BRIDGED_STALL_NANOS = MILLISECONDS.toNanos(100);
+
   private final Clock clock;
   private final ThroughputMeter throughput;
   private final SharedTarget sharedTarget;
@@ -169,7 +172,12 @@ final class WindowController {
     long minCost = interval.rate() < throughput.getMinCapacity() ? windowCost : MIN_WINDOW_COST;
     long addedCost = isStanding && targetRatio < 1 ? 0 : ADDED_COST;
     // The probes cannot show capacity that the limits have never let anyone use.
-    double drainCost = DRAIN_RATE_FACTOR * unqueuedCostPerNano * (double) getTargetNanos();
+    // Through a stall, the window keeps admitting the earlier rate.
+    double drainCost =
+        unqueuedCostPerNano
+            * Math.max(
+                DRAIN_RATE_FACTOR * (double) getTargetNanos(),
+                (double) Math.min(interval.latencyNanos(), MAX_BRIDGED_STALL_NANOS));
     double cost = Math.max((double) windowCost * factor + addedCost, drainCost);
     windowCost = Math.clamp((long) cost, minCost, maxWindowCost);
     queueBalance += isStanding && (hasWaitedInInterval || isSlow) ? 1 : -1;
