@@ -127,3 +127,9 @@ This is the model-run review of each changed existing test, by a reader that mad
 | `WarmUpTest` expects a warm-up with security or one core | **Follows the design.** It now requires that the secured warm-up refuses other clients. No test checks that `BrokerMain` selects it. |
 | `IdleLinkTest` expects 1,200 frames instead of 1,400, from 2 s later | **Stricter,** apart from those 2 s. |
 | `OpenTransactionTest`, `FailoverCostTest`, `ScenarioCommandTest`, and tests that follow a changed signature | **Stricter or unchanged.** They only lose an expected failure, or gain assertions or arguments. |
+
+## `ShardRecoveryCommandTest` in 0.5
+
+`sealsRangeWhoseReplicasAreAllDeclaredLost` failed in 2 of 14 runs. It kills three voters right after a lookup, and relied on that lookup to tell the other two that the segment's opening was committed. A ReadIndex round now reaches only a quorum,
+so they learn that from the next heartbeat or entry. The recovery then rightly left a gap, and reported it, instead of sealing the segment. The setup now commits one more entry; the assertions are unchanged.
+Sending the round to every follower whose commit index is behind would also restore the old behavior, and was not built.

@@ -10,6 +10,7 @@ import io.seglog.protocol.message.TopicInfo;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -96,6 +97,9 @@ class ShardRecoveryCommandTest {
   private TopicInfo createWrittenTopic(String name) {
     cluster.getAdmin().createTopic(name, 1, Map.of()).join();
     cluster.runCommand("produce " + name, "a\n").requireSuccess();
+    // The next entry tells all voters that the segment's opening is committed. A lookup reaches
+    // only a quorum, and a recovery leaves a gap instead of a segment that is not proven.
+    cluster.getAdmin().alterTopic(name, 0, Map.of("retention.ms", "864000000"), Set.of()).join();
     return cluster.getAdmin().lookupTopic(name).join();
   }
 
