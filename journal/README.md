@@ -128,6 +128,7 @@ Each file records one decision or check: the problem, the options with their num
 - [What a lightly loaded broker sends and computes](light-load-cost.md)
 - [Release 0.4 on separate hosts](hosts-0.4.md)
 - [Release 0.5 against 0.4 at 1,000 brokers](hosts-0.5.md)
+- [The check of the speed changes of 0.5](speed-changes-checked.md)
 - [Runs of the teams workload on many hosts](scale-out-runs.md)
 - [1,000 brokers with release 0.1](scale-release-0.1.md)
 - [What broke at 1,000 brokers](scale.md)

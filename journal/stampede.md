@@ -23,7 +23,7 @@ The bootstrap core saturates, which it does not at 1,000 brokers, and equal runs
 
 ## Result
 
-Three runs each, alternating, of 469efa50 and of 5a50de9f. The newer build also has the other changes of those two hours.
+Three runs each, alternating, of 469efa50 and of 5a50de9f. The newer build also has the other changes between those commits.
 
 | | Native, before | After | Kafka, before | After |
 |---|---|---|---|---|

@@ -97,6 +97,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A config change timed out after a link was cut](control-alter-times-out-after-cut-link.md)
 - [A broker with a cut link to a shard's leader could not reach the shard](control-dead-verdict-disables-detour.md)
 - [Idle HTTP connections blocked health checks](control-idle-http-connections-block-health-check.md)
+- [A cooperative member's range has no owner after a shard outage](cooperative-range-unassigned-after-outage.md)
 - [A copied leader epoch rewinds a consumer](copied-leader-epoch-rewinds.md)
 - [An added broker got no new segments in a quiet cluster](core-added-broker-gets-no-segments.md)
 - [An append after an acknowledged alter is checked against the old config](core-append-after-alter-uses-old-config.md)
@@ -137,6 +138,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A librdkafka producer stops appending to working segments in a shard outage](core5-librdkafka-refresh-stops-appends.md)
 - [A trim cancelled the removal of later tombstones](core5-trim-forgets-tombstones.md)
 - [One wrong clock stopped the removal of a range's tombstones](core5-wrong-clock-keeps-tombstones.md)
+- [One cut link stopped ListTransactions](cut-link-stops-transaction-listing.md)
 - [The replay of a damaged Raft journal kept the entries that a snapshot covers](damaged-journal-replay-keeps-covered-entries.md)
 - [`declare-lost` excludes the last copy of a segment](declare-lost-excludes-last-copy.md)
 - [A decommission deleted records that a recovery had kept](decommission-deletes-unlisted-replicas.md)
@@ -144,6 +146,7 @@ Each file has one bug's status, cause, fix, cost and test. The open ones are the
 - [A delayed reset replaced the offset of a later transaction](delayed-reset-replaces-transaction-offset.md)
 - [DeleteRecords empties a compact-only topic](delete-records-empties-compacted-topic.md)
 - [`topic describe` prints unlimited retention where a limit is stored](describe-hides-stored-retention.md)
+- [DescribeTransactions failed with any shard, and scanned the cluster per id](describe-transactions-depends-on-whole-cluster.md)
 - [Two bad sectors counted as a failed disk](disk-probe-bad-sectors.md)
 - [Bad sectors in an empty store counted as a failed volume](disk-probe-fails-empty-store.md)
 - [The disk probe missed write failures, and summed its reads](disk-probe-writes-and-timeouts.md)
